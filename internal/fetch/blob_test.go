@@ -29,6 +29,7 @@ import (
 func usesBlobs(t *testing.T) bool { return strings.HasPrefix(t.Name(), "TestFormat2/") }
 
 func TestFormat2(t *testing.T) {
+	t.Parallel()
 	for _, test := range []func(*testing.T){
 		TestFallbackToFragmentsFetchesNoBlockTwice, TestRestoreWithTwoSitesDeadMovesThePayloadOnce,
 		TestCorruptGroupsAreDecodedAround, TestThreeDeadSitesFailOnlyTheUnreadableFilesAtTheTimeout, TestChangedContent,
@@ -72,6 +73,7 @@ func readRange(t *testing.T, engine *Engine, version *Version, offset, length ui
 
 // A copy changes at the call with each index, until a read ends before that call.
 func TestReadFollowsAChangeOfItsBlobAtEveryCall(t *testing.T) {
+	t.Parallel()
 	changes := map[string]func(*fakeFederation){
 		"move":        (*fakeFederation).moveStripes,
 		"replacement": func(f *fakeFederation) { f.protectBlobs(2 << 20) },
@@ -111,6 +113,7 @@ func TestReadFollowsAChangeOfItsBlobAtEveryCall(t *testing.T) {
 }
 
 func TestReadFollowsMoreMovesThanItRetriesADenial(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFakeFederation()
 		f.addFile(1, "large", 6<<20)
@@ -133,6 +136,7 @@ func TestReadFollowsMoreMovesThanItRetriesADenial(t *testing.T) {
 }
 
 func TestDenialIsNotFinalWhileNoCoreAnswers(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFakeFederation()
 		f.addFile(1, "file", 1000)
@@ -156,6 +160,7 @@ func TestDenialIsNotFinalWhileNoCoreAnswers(t *testing.T) {
 }
 
 func TestDenialYieldsToAnUnansweredLookupOrAChangedItem(t *testing.T) {
+	t.Parallel()
 	for lookupCode, expected := range map[errcode.Code]errcode.Code{
 		errcode.Unavailable: errcode.Unavailable, errcode.Corrupt: errcode.Corrupt, errcode.NotFound: errcode.Denied,
 	} {
@@ -196,6 +201,7 @@ func TestDenialIsNotFinalAfterAnotherStripeHasUsedUpTheTimeout(t *testing.T) {
 	require.Equal(t, map[string]errcode.Code{"moved": errcode.Unavailable, "stalled": errcode.Unavailable}, codes)
 }
 
+// It runs before the parallel tests, whose bubbles must not share a pooled codec with it.
 func TestCompressedSharedAndSparseBlobs(t *testing.T) {
 	for _, refusesSeeds := range []bool{false, true} {
 		f := newBlobDataset()
@@ -208,6 +214,7 @@ func TestCompressedSharedAndSparseBlobs(t *testing.T) {
 }
 
 func TestPagesOfAJobAreBatched(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFakeFederation()
 		for i := range 40 {
@@ -234,6 +241,7 @@ func (d distantStores) OpenGroup(
 }
 
 func TestBlocksOfAPlainRecordAreReadWithItsPages(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range []struct {
 		name               string
 		expectedRoundCount int
@@ -319,6 +327,7 @@ func newModelledFile(size, blockIndex uint64) *modelledFile {
 }
 
 func TestRangeReadCostsOnePagePerTier(t *testing.T) {
+	t.Parallel()
 	for _, size := range []uint64{4 << 30, 1 << 40, 40 << 40} {
 		synctest.Test(t, func(t *testing.T) {
 			m := newModelledFile(size, size/content.BlockSize-300)
@@ -360,6 +369,7 @@ func TestLongReadOfAHugeFileStartsInBoundedMemory(t *testing.T) {
 }
 
 func TestHoleWithAnotherChainingValueIsRefused(t *testing.T) {
+	t.Parallel()
 	for _, blockIndex := range []uint64{7, blob.PageBlockCount} {
 		synctest.Test(t, func(t *testing.T) {
 			m := newModelledFile(4<<30, blockIndex)
@@ -373,6 +383,7 @@ func TestHoleWithAnotherChainingValueIsRefused(t *testing.T) {
 }
 
 func TestSegmentOutsideTheRangesOfItsBlobIsNotRead(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFakeFederation()
 		entry := f.addFile(1, "large", 3*content.BlockSize)
@@ -386,6 +397,7 @@ func TestSegmentOutsideTheRangesOfItsBlobIsNotRead(t *testing.T) {
 }
 
 func TestCachedPagesBypassNoRevocation(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newBlobDataset()
 		engine := NewEngine(f, testTimeout)
@@ -402,6 +414,7 @@ func TestCachedPagesBypassNoRevocation(t *testing.T) {
 }
 
 func TestTwoTiersWithAHolePage(t *testing.T) {
+	t.Parallel()
 	f := newFakeFederation()
 	data := make([]byte, (2*blob.PageBlockCount+1)*content.BlockSize)
 	copy(data[3*content.BlockSize:], "first page")

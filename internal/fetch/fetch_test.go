@@ -103,6 +103,7 @@ func (f *fakeFederation) requireFetched(t *testing.T, directory string, source S
 }
 
 func TestOriginIsPreferredAndCorrectFilesAreSkipped(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, directory := newProtectedDataset(t), t.TempDir()
 		result := f.requireFetched(t, directory, SourceAuto)
@@ -116,6 +117,7 @@ func TestOriginIsPreferredAndCorrectFilesAreSkipped(t *testing.T) {
 }
 
 func TestFallbackToFragmentsFetchesNoBlockTwice(t *testing.T) {
+	t.Parallel()
 	for name, fault := range originFaults {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -132,6 +134,7 @@ func TestFallbackToFragmentsFetchesNoBlockTwice(t *testing.T) {
 }
 
 func TestStalledStreamOfAnActiveAgentCausesNoFallback(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newProtectedDataset(t)
 		var requestCount atomic.Int64
@@ -166,6 +169,7 @@ func (r pacedReader) Read(buffer []byte) (int, error) {
 }
 
 func TestRestoreWithTwoSitesDeadMovesThePayloadOnce(t *testing.T) {
+	t.Parallel()
 	for _, refusesSeeds := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFakeFederation()
@@ -184,6 +188,7 @@ func TestRestoreWithTwoSitesDeadMovesThePayloadOnce(t *testing.T) {
 }
 
 func TestCorruptGroupsAreDecodedAround(t *testing.T) {
+	t.Parallel()
 	for _, refusesSeeds := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newProtectedDataset(t)
@@ -201,6 +206,7 @@ func TestCorruptGroupsAreDecodedAround(t *testing.T) {
 }
 
 func TestThreeDeadSitesFailOnlyTheUnreadableFilesAtTheTimeout(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []stripetest.Fault{stripetest.Dead, stripetest.Silent, stripetest.Truncated} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newProtectedDataset(t)
@@ -216,6 +222,7 @@ func TestThreeDeadSitesFailOnlyTheUnreadableFilesAtTheTimeout(t *testing.T) {
 }
 
 func TestChangedContent(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		for _, f := range []*fakeFederation{newDataset(), newProtectedDataset(t)} {
 			f.served["large"][10*content.BlockSize]++
@@ -254,6 +261,7 @@ func TestDeadOriginDoesNotStopOtherCollectionsOrMultiplyTheTimeout(t *testing.T)
 }
 
 func TestOutageShorterThanTheTimeoutIsInvisible(t *testing.T) {
+	t.Parallel()
 	for _, failingCall := range []string{"resolve", "page", "origin", "group", "seeds", "keys"} {
 		synctest.Test(t, func(t *testing.T) {
 			f, recoveryTime := newProtectedDataset(t), time.Now().Add(testTimeout/2)
@@ -271,6 +279,7 @@ func TestOutageShorterThanTheTimeoutIsInvisible(t *testing.T) {
 }
 
 func TestPartitionIsUnavailableAndCreatesNothing(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, directory := newDataset(), filepath.Join(t.TempDir(), "output")
 		f.authorize = func(string, *pb.FileVersion) error { return errRefused }
@@ -282,6 +291,7 @@ func TestPartitionIsUnavailableAndCreatesNothing(t *testing.T) {
 }
 
 func TestRevocationAfterTheListingEndsTheFetch(t *testing.T) {
+	t.Parallel()
 	for _, source := range []Source{SourceAuto, SourceOrigin, SourceDurable} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newProtectedDataset(t)
@@ -301,6 +311,7 @@ func TestRevocationAfterTheListingEndsTheFetch(t *testing.T) {
 }
 
 func TestRemovalOfOneFileDoesNotDenyItsStripe(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newProtectedDataset(t)
 		removed := f.entries[0]
@@ -318,6 +329,7 @@ func TestRemovalOfOneFileDoesNotDenyItsStripe(t *testing.T) {
 }
 
 func TestResumeTransfersOnlyMissingBlocks(t *testing.T) {
+	t.Parallel()
 	for _, isDamaged := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			f, directory := newFakeFederation(), t.TempDir()
@@ -345,6 +357,7 @@ func TestResumeTransfersOnlyMissingBlocks(t *testing.T) {
 }
 
 func TestDuplicateContentIsTransferredOnce(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{minDuplicateSize, 3 * content.BlockSize} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFakeFederation()
@@ -371,6 +384,7 @@ func TestDuplicateContentIsTransferredOnce(t *testing.T) {
 }
 
 func TestInvalidEntriesFailAlone(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newProtectedDataset(t)
 		f.entries[1].Extents = nil
@@ -388,6 +402,7 @@ func resolveFile(t *testing.T, engine *Engine, path string) *Version {
 }
 
 func TestReadRangeAtEveryBoundary(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newProtectedDataset(t)
 		f.refusesSeeds = true
@@ -415,6 +430,7 @@ func TestReadRangeAtEveryBoundary(t *testing.T) {
 }
 
 func TestReadRangeOfALargeFileReadsOneBlock(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newProtectedDataset(t)
 		engine := NewEngine(f, testTimeout)
@@ -426,6 +442,7 @@ func TestReadRangeOfALargeFileReadsOneBlock(t *testing.T) {
 }
 
 func TestDegradedReadRangeReadsFewRowsTwice(t *testing.T) {
+	t.Parallel()
 	for _, source := range []Source{SourceDurable, SourceAuto} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFakeFederation()
@@ -450,6 +467,7 @@ func TestDegradedReadRangeReadsFewRowsTwice(t *testing.T) {
 }
 
 func TestRangeWithAFileKeyReadsItsCapsuleOnce(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFakeFederation()
 		f.layout, f.refusesSeeds = &pb.Layout{DataGroupCount: 8, DataFragmentCount: 8}, true
@@ -465,6 +483,7 @@ func TestRangeWithAFileKeyReadsItsCapsuleOnce(t *testing.T) {
 }
 
 func TestSmallReadAnnouncesItsKeyUnlessTheLatestSeedWasGranted(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newProtectedDataset(t)
 		engine := NewEngine(f, testTimeout)
@@ -492,6 +511,7 @@ func (w *sleepingWriter) Write(data []byte) (int, error) {
 }
 
 func TestReadRangeWritesAVerifiedPrefixAndWaitsForItsWriter(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newDataset()
 		engine := NewEngine(f, testTimeout)
@@ -546,6 +566,7 @@ func (f blockedFederation) ResolveFetch(ctx context.Context, request *pb.Resolve
 }
 
 func TestBlockedReadIsNamedAndDoesNotStopOtherCollectionsOfItsAgent(t *testing.T) {
+	t.Parallel()
 	for _, blockedCount := range []int{1, 3 * maxActiveJobCount * minJobWeight} {
 		synctest.Test(t, func(t *testing.T) {
 			f, start := newFakeFederation(), time.Now()

@@ -18,6 +18,7 @@ func (f *fakeFederation) GetRangeKeys(context.Context, *pb.KeyEpoch, string, []k
 }
 
 func TestKeyTableIsReadAgainOnlyAfterAFailure(t *testing.T) {
+	t.Parallel()
 	var tables keyTableCache
 	sections, readCount := []*keytable.Section(nil), 0
 	readTable := func() []*keytable.Section {

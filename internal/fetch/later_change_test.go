@@ -16,6 +16,7 @@ import (
 )
 
 func TestUpdateAfterTheListingIsNoticedWithoutAFailure(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, directory := newFakeFederation(), t.TempDir()
 		versions := newProjectVersions(f, 2)
@@ -37,6 +38,7 @@ func TestUpdateAfterTheListingIsNoticedWithoutAFailure(t *testing.T) {
 }
 
 func TestReadUsesACopyThatWasSavedAfterItsVersionWasResolved(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"dead", "wrong bytes"} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFakeFederation()
@@ -56,6 +58,7 @@ func TestReadUsesACopyThatWasSavedAfterItsVersionWasResolved(t *testing.T) {
 }
 
 func TestPatternSelectsMissingEntriesThatMayBeDirectories(t *testing.T) {
+	t.Parallel()
 	failure := errcode.ToFailure(errcode.New(errcode.Corrupt, "missing"))
 	entries := []*pb.Entry{
 		{Path: []byte("a"), Failure: failure, File: &pb.FileVersion{Type: pb.EntryType_ENTRY_TYPE_DIRECTORY, Mode: 0o700}},
@@ -67,6 +70,7 @@ func TestPatternSelectsMissingEntriesThatMayBeDirectories(t *testing.T) {
 }
 
 func TestFilesThatLoseTheirCopiesDuringAFetchFailAlone(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFakeFederation()
 		expectedPaths := []string{"a", "b", "c", "d", "e"}

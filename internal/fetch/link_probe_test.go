@@ -15,6 +15,7 @@ import (
 )
 
 func TestProbeTellsASlowLinkFromASlowOrigin(t *testing.T) {
+	t.Parallel()
 	const size, slowRate, declaredRate = 3 * megabyte, 37500, 125 * megabyte
 	for _, isLinkSlow := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
@@ -49,6 +50,7 @@ func (f reorderingFederation) GetAgentArrivals(string, string) peerhealth.Arriva
 }
 
 func TestOriginThatOnlySendsOutOfOrderKeepsNoBlock(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, start := newFakeFederation(), time.Now()
 		f.addFile(1, "large", megabyte)
@@ -62,6 +64,7 @@ func TestOriginThatOnlySendsOutOfOrderKeepsNoBlock(t *testing.T) {
 }
 
 func TestBytesOutOfOrderKeepARequestAliveUpToABound(t *testing.T) {
+	t.Parallel()
 	for rate, expectsFallback := range map[float64]bool{50e3: false, 10 * megabyte: true} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFakeFederation()

@@ -63,6 +63,7 @@ func (f *fakeFederation) fillDisk(t *testing.T, directory string, source Source,
 }
 
 func TestFailedFetchKeepsVerifiedBlocks(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, directory := newFakeFederation(), t.TempDir()
 		f.addFile(1, "large", 8*content.BlockSize)
@@ -82,6 +83,7 @@ func TestFailedFetchKeepsVerifiedBlocks(t *testing.T) {
 }
 
 func TestStalePartialFileDoesNotBlockAFetch(t *testing.T) {
+	t.Parallel()
 	for stalePath, isRemoved := range map[string]bool{"c/large": true, "c/renamed": true, "c/moved/large": true, "foreign/large": false} {
 		synctest.Test(t, func(t *testing.T) {
 			previous, current, directory := newFakeFederation(), newFakeFederation(), t.TempDir()
@@ -102,6 +104,7 @@ func TestStalePartialFileDoesNotBlockAFetch(t *testing.T) {
 }
 
 func TestDurableFetchReadsTheCopiesOfPresentFiles(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, directory := newDataset(), t.TempDir()
 		f.addData(1, "twin", f.data["a4"])
@@ -131,6 +134,7 @@ func TestDurableFetchReadsTheCopiesOfPresentFiles(t *testing.T) {
 }
 
 func TestDurableFetchResumesOnlyBlocksFromFragments(t *testing.T) {
+	t.Parallel()
 	for firstSource, expectedCount := range map[Source]int{SourceDurable: 2, SourceOrigin: 12} {
 		synctest.Test(t, func(t *testing.T) {
 			f, directory := newFakeFederation(), t.TempDir()

@@ -175,6 +175,7 @@ func (s slowSink) WriteBlock(blockIndex uint64, data []byte) error {
 }
 
 func TestSlowDiskAndSourceOriginNeedNoFragments(t *testing.T) {
+	t.Parallel()
 	for _, source := range []Source{SourceAuto, SourceOrigin} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFakeFederation()
@@ -221,6 +222,7 @@ func (f *sharedFederation) OpenGroup(ctx context.Context, group *pb.Group, reque
 }
 
 func TestReadersOfABusyOriginAddFragmentsAtItsFirstByte(t *testing.T) {
+	t.Parallel()
 	const linkRate = 10 * megabyte
 	for siteCount, isEarly := range map[int]bool{2: false, 10: true} {
 		synctest.Test(t, func(t *testing.T) {

@@ -63,6 +63,7 @@ func (d *delayedSeeds) startRead(ctx context.Context, name, path string) <-chan 
 }
 
 func TestOnlyConcurrentReadsOfOneNameAndStripeShareASeedRequest(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		d, ctx := newDelayedSeeds(t), t.Context()
 		for range 2 {
@@ -78,6 +79,7 @@ func TestOnlyConcurrentReadsOfOneNameAndStripeShareASeedRequest(t *testing.T) {
 }
 
 func TestSharedSeedRequestBypassesNoRevocation(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		d := newDelayedSeeds(t)
 		version := resolveFile(t, d.engine, "b")
@@ -92,6 +94,7 @@ func TestSharedSeedRequestBypassesNoRevocation(t *testing.T) {
 }
 
 func TestFailureOfASeedRequestIsNotShared(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		d := newDelayedSeeds(t)
 		ctx, cancel := context.WithCancel(t.Context())

@@ -16,6 +16,7 @@ import (
 )
 
 func TestReadTreeBoundsAndReleasesItsMemory(t *testing.T) {
+	t.Parallel()
 	const fileCount, fileSize, maxBufferedSize = 24, 3 << 20, maxPendingTreeBatchCount * maxTreeBatchSize
 	f, query := newFakeFederation(), &pb.ResolveFetchRequest{Name: "study"}
 	for i := range fileCount {

@@ -38,6 +38,7 @@ func newProjectVersions(f *fakeFederation, versionCount int) (versions [][]*pb.E
 }
 
 func TestOvertakenFetchDeliversOneVersion(t *testing.T) {
+	t.Parallel()
 	for _, trigger := range []string{"page", "origin"} {
 		for _, updateCount := range []int{1, maxRecheckCount, maxRecheckCount + 1} {
 			t.Run(fmt.Sprint(trigger, " ", updateCount), func(t *testing.T) {
@@ -97,6 +98,7 @@ func testOvertakenFetch(t *testing.T, trigger string, updateCount int) {
 }
 
 func TestDirectoryOfACollectionWithoutItemsIsALeftover(t *testing.T) {
+	t.Parallel()
 	f, directory := newFakeFederation(), t.TempDir()
 	f.setProjectVersion([][]*pb.Entry{{f.addFile(1, "c/a", 1)}}, 0)
 	for _, name := range []string{"emptied", "analysis"} {
