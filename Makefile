@@ -17,7 +17,7 @@ PYTHON_ENVIRONMENT = $(CURDIR)/bin/.python
 export FEDSTORE_TEST_PYTHON ?= $(wildcard $(PYTHON_ENVIRONMENT)/bin/python)
 export PATH := $(PATH):$(PYTHON_ENVIRONMENT)/bin
 
-.PHONY: build chaos chaos-extended chaos-load chaos-rebalancing chaos-scenarios chaos-upgrade dist generate help model planted power-loss python race reproductions skew test test-short undone-fixes verify
+.PHONY: build chaos chaos-extended chaos-load chaos-rebalancing chaos-scenarios chaos-upgrade dist generate help model planted power-loss python race skew test test-short undone-fixes verify
 
 build: ## Build bin/fedstore
 	CGO_ENABLED=0 go build -o bin/fedstore ./cmd/fedstore
@@ -59,9 +59,8 @@ verify: ## Check formatting, lint, the module files and the other platforms' bui
 	promtool test rules deploy/alerts_test.yml
 	shellcheck $(SCRIPTS)
 	mypy --strict --cache-dir=/dev/null bench/generate.py bench/many_files.py
-	cd test/reproductions && mypy --strict --cache-dir=/dev/null *.py */*.py
 	cd test/powerloss && mypy --strict --cache-dir=/dev/null *.py
-	pyflakes3 bench/generate.py bench/many_files.py test/powerloss test/reproductions
+	pyflakes3 bench/generate.py bench/many_files.py test/powerloss
 	GOOS=darwin go build ./...
 	GOOS=windows go build ./...
 
@@ -117,9 +116,6 @@ planted: ## Show that the checkers catch each bug in test/planted, or those name
 
 power-loss: build ## Cut the power of sites under load for DURATION seconds; needs root and loop devices
 	FEDSTORE_BINARY=$(CURDIR)/bin/fedstore python3 -B test/powerloss/power_loss.py --seed $(SEED) --duration $(DURATION)
-
-reproductions: ## Run the script of each bug in test/reproductions, or those named in BUGS; some need root
-	test/reproductions/run.py $(BUGS)
 
 help: ## List the targets
 	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' Makefile | expand -t 16

@@ -5,8 +5,9 @@ Why fedstore is built as it is, with the attempts that failed. An entry describe
 
 ## Bugs
 
-Each file has the trigger, the cause and the fix of one bug, and is named after its symptom. The scripts that have left
-`test/reproductions` are at commit 581b360 or f5334cdc. Each had passed on version 4, and its entry names a Go test.
+Each file has the trigger, the cause and the fix of one bug, and is named after its symptom. The Python scripts that
+entries name were in `test/reproductions`, and are at commit 581b360 or f5334cdc. Each had passed on version 4, and its entry
+names a Go test.
 
 | Area | Subject |
 |---|---|

@@ -13,4 +13,4 @@ What the authors of version 4 know to be unbuilt or unmeasured. Missed targets s
 | Archives | A first `du` in a second on a real core | `fetch` and `unprotect --archived` of a million archived files |
 | Sharing | A DOI for each tag, and landing pages without a sign-in. Validation of DataCite XML in CI. Pages for a guest's list of all files | The console beside a core of 6960906 |
 | Whole-system model | The oracles and inputs that [its entry](decisions/whole-system-model.md) lists. Jobs of several collections, unstable files, and most forms of the console | |
-| Code | One mechanism for hung calls. The unary item calls. A full recording of log-v4, which has 1% of its probes. Ports of the remaining reproduction scripts | |
+| Code | One mechanism for hung calls. The unary item calls. A full recording of log-v4, which has 1% of its probes | |

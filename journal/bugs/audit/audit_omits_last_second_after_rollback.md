@@ -22,3 +22,5 @@ disks.
 
 **Test.** `TestSiteOnAnOldImageKnowsThatItsLogsLackRecords`, which fails without the fix, and
 `test/reproductions/wrong/audit_omits_last_second_after_rollback.py`.
+
+**Regression test.** `testAuditReportsRollbackAfterRead` in `test/regressions`.

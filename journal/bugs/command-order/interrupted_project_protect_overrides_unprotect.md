@@ -13,3 +13,5 @@ crashed. `unprotect` exited 0. The link recovered, the release was cancelled, an
 
 **Tests.** `TestLateCallOfEveryOrderedMethodIsRejected`,
 `test/reproductions/wrong/interrupted_project_protect_overrides_unprotect.py`.
+
+**Regression test.** `testLateLinkKeepsLaterRelease` in `test/regressions`.

@@ -13,3 +13,5 @@ reconnected and exited 0, and the release was gone.
 
 **Tests.** `TestRetryAfterALostReplyDoesNotUndoTheOppositeCommand`,
 `test/reproductions/wrong/retried_project_protect_undoes_unprotect.py`.
+
+**Regression test.** `testRetriedProtectKeepsLaterRelease` in `test/regressions`.

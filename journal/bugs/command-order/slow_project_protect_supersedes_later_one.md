@@ -13,3 +13,5 @@ first remaining assignment.
 
 **Test.** `TestLatePinDoesNotSupersedeALaterProtect`, and
 `test/reproductions/wrong/slow_project_protect_supersedes_later_one.py`.
+
+**Regression test.** `testSlowProtectKeepsLaterVersion` in `test/regressions`.

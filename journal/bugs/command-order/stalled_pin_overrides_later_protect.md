@@ -15,3 +15,5 @@ its own pin. It does not wait for uploads.
 **Cost.** That wait, of at most 45 s for a call, and a hash in memory for each file that an overlapping protect pins.
 
 **Tests.** `TestLaterListingWaitsForAnEarlierPinAndRenewsItsOwn`, `test/reproductions/wrong/stalled_pin_overrides_later_protect.py`.
+
+**Regression test.** `testStalledPinKeepsRevert` in `test/regressions`.

@@ -19,3 +19,5 @@ recovers.
 
 **Test.** `TestLateCallOfEveryOrderedMethodIsRejected`, and
 `test/reproductions/wrong/timed_out_leave_overrides_resume.py`.
+
+**Regression test.** `testLateLeaveDoesNotOverrideResume` in `test/regressions`.

@@ -16,3 +16,5 @@ each other. A later protect that [pins nothing](timed_out_project_protect_overri
 
 **Test.** `TestLatePinDoesNotSupersedeALaterProtect`, and
 `test/reproductions/wrong/timed_out_project_protect_becomes_latest.py`.
+
+**Regression test.** `testLatePinKeepsLaterVersion` in `test/regressions`.

@@ -23,3 +23,5 @@ protect would need a log entry for every unchanged file.
 
 **Test.** `TestDelayedPinFollowsAProjectProtectOnlyIfItsProposerRepeatsIt`, `TestRepeatedProposalKeepsItsFences`, and
 `test/reproductions/wrong/timed_out_project_protect_overrides_revert.py`.
+
+**Regression test.** `testLatePinKeepsRevert` in `test/regressions`.

@@ -28,3 +28,5 @@ project, which bounds the marks for any number of links.
 
 **Test.** `TestCommandOrder`, `TestLateCallOfEveryOrderedMethodIsRejected` and
 `test/reproductions/wrong/timed_out_removal_withdraws_from_later_tag.py`.
+
+**Regression test.** `testLateRemovalKeepsLaterItem` in `test/regressions`.

@@ -16,3 +16,5 @@ before the request.
 
 **Test.** `TestScanOfAnUnpublishedCollectionKeepsTheNextEpoch`, and the script
 `unpublish_fails_publish_of_other_collection`, which also checks the `project update`.
+
+**Regression test.** `testUnpublishDoesNotFailOtherPublish` in `test/regressions`.

@@ -9,3 +9,5 @@
 **Fix.** The agent compares the released paths with each batch of link targets.
 
 **Test.** `TestOnlyOverlappingReleasesFailAProtectWithLinks`.
+
+**Regression test.** `testUnrelatedReleaseDoesNotFailProtect` in `test/regressions`.

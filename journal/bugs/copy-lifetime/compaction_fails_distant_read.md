@@ -22,3 +22,5 @@ release's cores still deny, and a store checks only one file of a stripe, whose 
 others.
 
 **Test.** `TestMovedCopyIsNotDenied`, and the script of this name in `test/reproductions`.
+
+**Regression test.** `TestCompactionsDoNotFailADistantRead` in `test/regressions`.

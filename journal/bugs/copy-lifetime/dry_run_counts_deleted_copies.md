@@ -10,3 +10,5 @@ restore exited 3 with one.
 **Fix.** `PlanFetch` fails both.
 
 **Tests.** `TestFetchPlanFailsADeletedCopy`, and the script `dry_run_counts_deleted_copies`.
+
+**Regression test.** `testDryRunFailsDeletedCopies` in `test/regressions`.

@@ -16,3 +16,5 @@ get no retention period. The parts of an open session stay, as those of a `prote
 
 **Tests.** `TestReleaseDropsThePartsOfEndedSessionsWithinItsPath`,
 `test/reproductions/other/interrupted_upload_outlives_unprotect.py`.
+
+**Regression test.** `testUnprotectDropsInterruptedUpload` in `test/regressions`.

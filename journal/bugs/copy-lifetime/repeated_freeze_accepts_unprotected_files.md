@@ -10,3 +10,5 @@ tag`.
 **Fix.** It looks first. So does the client under federation version 1.
 
 **Test.** `TestRepeatedHoldRefusesUnprotectedFiles`.
+
+**Regression test.** `testRepeatedHoldRefusesUnprotectedFiles` in `test/regressions`.

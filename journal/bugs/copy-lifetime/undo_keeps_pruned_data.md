@@ -10,3 +10,5 @@ deleted.
 **Fix.** From federation version 3 on, it schedules one.
 
 **Test.** `TestUndoDoesNotKeepAPrunedVersion`.
+
+**Regression test.** `testUndoKeepsNoPrunedData` in `test/regressions`.

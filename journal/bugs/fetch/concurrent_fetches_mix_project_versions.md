@@ -24,3 +24,5 @@ round trip, and that a fetch which no update disturbed now also moves to the new
 
 **Test.** `TestUpdateAfterTheListingIsNoticedWithoutAFailure`, which fails without the fix, and
 `test/reproductions/wrong/concurrent_fetches_mix_project_versions.py`.
+
+**Regression test.** `testConcurrentFetchesLeaveOneVersion` in `test/regressions`.

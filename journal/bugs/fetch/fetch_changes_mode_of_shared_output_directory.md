@@ -24,3 +24,5 @@ the same then.
 
 **Test.** `TestOutputDirectoryWithOtherEntriesKeepsItsOwnerBits`, which fails without the fix, and
 `test/reproductions/wrong/fetch_changes_mode_of_shared_output_directory.py`.
+
+**Regression test.** `testSharedOutputDirectoryKeepsItsMode` in `test/regressions`.

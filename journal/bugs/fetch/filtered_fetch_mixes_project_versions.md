@@ -22,3 +22,5 @@ still needs a complete listing.
 
 **Test.** `TestFilteredRecheckRemovesOwnEntriesOfTheOldVersion`, which fails without the fix, and
 `test/reproductions/wrong/filtered_fetch_mixes_project_versions.py`.
+
+**Regression test.** `testFilteredFetchLeavesOneVersion` in `test/regressions`.

@@ -23,3 +23,5 @@ indexed earlier and has since gained files (not run).
 
 **Test.** `TestPatternSelectsMissingEntriesThatMayBeDirectories`, which fails without the fix, and
 `test/reproductions/wrong/name_filter_hides_missing_directory.py`.
+
+**Regression test.** `testNameFilterReportsMissingDirectory` in `test/regressions`.

@@ -22,3 +22,5 @@ matching.
 
 **Test.** `TestNamePatternDistinguishesInvalidBytes`, which fails without the fix, and
 `test/reproductions/wrong/name_pattern_matches_other_invalid_bytes.py`.
+
+**Regression test.** `testNamePatternsSelectExactly` in `test/regressions`.

@@ -23,3 +23,5 @@ name that equals it.
 
 **Test.** `TestNamePatternHasTheSyntaxOfAnExclusion`, which fails without the fix, and
 `test/reproductions/wrong/negated_glob_selects_complement.py`.
+
+**Regression test.** `testNamePatternsSelectExactly` in `test/regressions`.

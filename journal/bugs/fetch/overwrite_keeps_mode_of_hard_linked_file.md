@@ -22,3 +22,5 @@ another user still keeps its attributes silently: jobs of several users may shar
 
 **Test.** `TestOverwriteCorrectsAHardLinkedFileAndNotItsOtherName`, which fails without the fix, and
 `test/reproductions/wrong/overwrite_keeps_mode_of_hard_linked_file.py`.
+
+**Regression test.** `testOverwriteCorrectsHardLinkedFile` in `test/regressions`.

@@ -24,3 +24,5 @@ version. For an offline origin, one file is asked for in each pass.
 
 **Test.** `TestReadUsesACopyThatWasSavedAfterItsVersionWasResolved`, which fails without the fix, and
 `test/reproductions/wrong/read_ignores_copy_saved_after_open.py`.
+
+**Regression test.** `testOpenFileUsesLaterCopy` in `test/regressions`.

@@ -23,3 +23,5 @@ file has got its final name.
 
 **Test.** `TestBlocksThatEndInZerosAreResumed`, which fails without the fix, and
 `test/reproductions/other/resume_refetches_zero_padded_blocks.py`.
+
+**Regression test.** `testResumedFetchKeepsPaddedBlocks` in `test/regressions`.

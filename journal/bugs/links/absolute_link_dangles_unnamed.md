@@ -11,3 +11,5 @@ of the link led to the owner's path.
 `project update` name that link. The text is the link's hashed content, so a fetch cannot rewrite it.
 
 **Tests.** `TestLinksResolveWithinTheCollection`, and `test/reproductions/wrong/absolute_link_dangles_unnamed.py`.
+
+**Regression test.** `testAbsoluteLinkIsNamed` in `test/regressions`.

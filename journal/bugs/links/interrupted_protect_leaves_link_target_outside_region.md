@@ -24,3 +24,5 @@ target is offline.
 **Tests.** `TestRegions//a_repeated_protect_finishes_the_move_of_a_link's_target`,
 `TestFailedMoveOfALinkTargetFailsAProtectThatConfirmsNoRule`,
 `test/reproductions/placement/interrupted_protect_leaves_link_target_outside_region.py`.
+
+**Regression test.** `testRepeatedProtectMovesLinkTarget` in `test/regressions`.

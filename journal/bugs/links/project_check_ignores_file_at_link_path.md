@@ -10,3 +10,5 @@
 
 **Tests.** `TestExactCheckRefusesAFileAtThePathOfAnotherType`, and
 `test/reproductions/wrong/project_check_ignores_file_at_link_path.py`.
+
+**Regression test.** `testCheckRefusesFileAtLinkPath` in `test/regressions`.

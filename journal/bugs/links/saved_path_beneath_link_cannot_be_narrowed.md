@@ -11,3 +11,5 @@ path exited 0, and an earlier version stayed in the wide region.
 
 **Tests.** `TestRegions//a_narrowing_beneath_a_link_leaves_no_rule`,
 `test/reproductions/placement/saved_path_beneath_link_cannot_be_narrowed.py`.
+
+**Regression test.** `testSavedPathBeneathLinkIsNarrowed` in `test/regressions`.

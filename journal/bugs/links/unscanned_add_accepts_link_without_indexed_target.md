@@ -11,3 +11,5 @@ from the index, but files from the file system.
 **Fix.** Every indexed entry comes from the index, except a link whose text the stat cache lacks.
 
 **Tests.** `TestUnscannedChainResolvesAsIndexed`, `test/reproductions/wrong/unscanned_add_accepts_link_without_indexed_target.py`.
+
+**Regression test.** `testUnscannedAdditionPinsIndexedTarget` in `test/regressions`.

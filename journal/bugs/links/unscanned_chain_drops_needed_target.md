@@ -12,3 +12,5 @@ and shared `v2/scan`.
 of an earlier release ignores the request's new field.
 
 **Tests.** `TestUnscannedChainResolvesAsIndexed`, `test/reproductions/wrong/unscanned_chain_drops_needed_target.py`.
+
+**Regression test.** `testUnscannedAdditionKeepsIndexedChain` in `test/regressions`.

@@ -10,3 +10,5 @@
 
 **Tests.** `TestSnapshots/relinked` for the derivation, and
 `test/reproductions/other/update_cannot_drop_many_link_targets.py`.
+
+**Regression test.** `testUpdateDropsManyLinkTargets` in `test/regressions`.

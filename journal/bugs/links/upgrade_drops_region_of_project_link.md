@@ -18,3 +18,5 @@ One run of that case kept the region; the reason was not examined.
 
 **Tests.** `TestRegions//an_earlier_release's_rule_on_a_project's_link_passes_on_its_region`,
 `test/reproductions/placement/upgrade_drops_region_of_project_link.py`.
+
+**Regression test.** `testProjectLinkKeepsItsRegion` in `test/regressions`.

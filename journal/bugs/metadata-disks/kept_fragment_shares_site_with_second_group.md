@@ -10,3 +10,5 @@ second store of the disk's site another group of that stripe.
 **Fix.** [That deletion stays queued](../regions/kept_fragment_escapes_narrowing.md).
 
 **Tests.** `TestDeletionOfAKeptFragmentStaysQueued`, and `test/reproductions/placement/kept_fragment_shares_site_with_second_group.py`.
+
+**Regression test.** `TestSiteWithAKeptFragmentTakesNoSecondGroup` in `test/regressions`.

@@ -14,3 +14,5 @@ mirrors. With a directory of another site, a node uses none of its state and doe
 **Limit.** A disk on which no node of this release has run names no site.
 
 **Tests.** `TestStateDirectoryOfAnotherSiteIsRefused`, `test/reproductions/other/other_site_metadata_disk_is_overwritten.py`.
+
+**Regression test.** `testDiskOfOtherSiteIsUntouched` in `test/regressions`.

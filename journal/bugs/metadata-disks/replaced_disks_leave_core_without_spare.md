@@ -12,3 +12,5 @@ store found no credentials.
 
 **Tests.** `TestRunningNodesCopyTheirKeysToAReplacementAtANewPath`, and
 `test/reproductions/other/replaced_disks_leave_core_without_spare.py`.
+
+**Regression test.** `testKeysSurviveOnReplacedDisks` in `test/regressions`.

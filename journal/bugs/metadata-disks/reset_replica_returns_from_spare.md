@@ -12,3 +12,5 @@ code 0. When it responded again, the core had its old replica, and `core restore
 Nothing is labelled if no metadata disk works.
 
 **Tests.** `TestCopyThatMissedMoveAsideIsNotOpened`, `test/reproductions/wrong/reset_replica_returns_from_spare.py`.
+
+**Regression test.** `TestResetSupersedesTheReplicaOnAnAbsentSpare` in `test/regressions`.

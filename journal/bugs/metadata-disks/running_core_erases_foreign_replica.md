@@ -12,3 +12,5 @@ reports a foreign one as not in use. Its own backups omit that disk too.
 **Limit.** The audit log and the gateway's version log do not make this check. That was read in the code, and not reproduced.
 
 **Tests.** `TestCheckLeavesADiskOfAnotherOwnerUnchanged`, `test/reproductions/other/running_core_erases_foreign_replica.py`.
+
+**Regression test.** `TestDiskOfAnotherFederationIsIgnored` in `test/regressions`.

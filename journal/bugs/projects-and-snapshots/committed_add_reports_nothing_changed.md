@@ -16,3 +16,5 @@ released cores send too.
 
 **Tests.** `TestAdditionReportsNoChangeOnlyIfNoAttemptCanHaveCommitted`, and
 `test/reproductions/wrong/committed_add_reports_nothing_changed.py`.
+
+**Regression test.** `testCommittedAdditionIsNotReportedAsUnchanged` in `test/regressions`.

@@ -17,3 +17,5 @@ durable, and `project add --snapshot` still takes it only as a parent.
 
 **Tests.** `TestEmptiedDirectoryOfASnapshotIsListed` and
 `test/reproductions/wrong/emptied_directory_is_absent_from_snapshot_lookups.py`.
+
+**Regression test.** `testEmptiedDirectoryIsListed` in `test/regressions`.

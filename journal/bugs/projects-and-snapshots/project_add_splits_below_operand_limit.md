@@ -13,3 +13,5 @@ It stops at the first refusal, and says how many operands have taken effect.
 **Cost.** 8,192 operands whose paths average over 768 bytes must be given in several commands.
 
 **Test.** `TestOperandsAreSplitOnlyByCount`, `TestRefusalEndsAListOfOperands`.
+
+**Regression test.** `testLongAdditionIsAtomic` in `test/regressions`.

@@ -9,3 +9,5 @@
 **Fix.** It opens each directory relative to its parent.
 
 **Tests.** `TestSharing`, `test/reproductions/other/project_check_fails_on_long_path.py`.
+
+**Regression test.** `testCheckAcceptsLongPath` in `test/regressions`.

@@ -12,3 +12,5 @@ top-level entries are the user's own.
 
 **Tests.** `TestExactCheckCoversACollectionWithoutItems`, `TestDirectoryOfACollectionWithoutItemsIsALeftover`, and the script
 `project_check_ignores_emptied_collection`.
+
+**Regression test.** `testCheckCoversEmptiedCollection` in `test/regressions`.

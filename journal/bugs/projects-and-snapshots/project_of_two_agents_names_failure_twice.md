@@ -12,3 +12,5 @@
 
 **Test.** `TestFailureOfARepeatedCallIsReportedOnce`, and
 `test/reproductions/other/project_of_two_agents_names_failure_twice.py`.
+
+**Regression test.** `testFailureIsNamedOnceWithTwoAgents` in `test/regressions`.

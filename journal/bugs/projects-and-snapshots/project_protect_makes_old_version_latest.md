@@ -11,3 +11,5 @@ first. The fix of `project_protect_revert_restores_stale_version` introduced thi
 The released copy of a superseded version is pinned in the same way, instead of being linked again.
 
 **Test.** `TestPinOfASupersededVersionKeepsTheOrder`, `TestSnapshots/superseded`.
+
+**Regression test.** `testProjectProtectKeepsLatestVersion` in `test/regressions`.

@@ -10,3 +10,5 @@
 **Fix.** It treats NAMED and MIRRORED rules beneath a removal as an update does.
 
 **Test.** `TestRepeatedAdditionRenewsWhatWasAddedBeneathARemovedPath`.
+
+**Regression test.** `testRepeatedAdditionRenewsFileBeneathRemovedPath` in `test/regressions`.

@@ -13,3 +13,5 @@ counts what the snapshots before the first complete scan carry over.
 **Cost.** That count reads the whole tree of a collection that has copies of version 1.
 
 **Test.** `TestBaseIsATree`, `TestCountsOfASnapshotIncludeTheBase`.
+
+**Regression test.** `testSnapshotOfReplacedDirectory` in `test/regressions`.

@@ -15,3 +15,5 @@ deleted before the activation left no record.
 **Cost.** One key stays for each deleted copy of version 1 in a collection that has snapshots.
 
 **Test.** `TestDeletionOfABaseCopyChangesNoSnapshot`, `TestSweepKeepsTheDeletionOfADeletedBaseCopy`.
+
+**Regression test.** `testSnapshotDoesNotRevertToOlderCopy` in `test/regressions`.

@@ -12,3 +12,5 @@ requested one.
 
 **Tests.** `TestProjectProtectAcceptsForeignCopyInRegionThatExcludesALaterSite`,
 `test/reproductions/wrong/foreign_check_ignores_region_exclusions.py`.
+
+**Regression test.** `testForeignCopyIsInsideOuterRegion` in `test/regressions`.

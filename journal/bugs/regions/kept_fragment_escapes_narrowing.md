@@ -15,3 +15,5 @@ again every 3 s, or less often if there are over 600. A file that is kept only b
 
 **Tests.** `TestDeletionOfAKeptFragmentStaysQueued`, `TestListingOfDeletionsResumesAfterEachDisksCursor`, and
 `test/reproductions/placement/kept_fragment_escapes_narrowing.py`.
+
+**Regression test.** `TestNarrowingWaitsForAKeptFragment` in `test/regressions`.

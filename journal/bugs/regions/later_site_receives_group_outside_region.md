@@ -25,3 +25,5 @@ It needs federation version 3 at the join; for an earlier one, `fsck` only repor
 
 **Test.** `TestJoinPreservesTheContainmentsOfACollection`, `TestCheckReportsAFragmentOutsideAConfirmedRegion`, and the
 script of this name in `test/reproductions`.
+
+**Regression test.** `testRepairAvoidsLaterSite` in `test/regressions`.

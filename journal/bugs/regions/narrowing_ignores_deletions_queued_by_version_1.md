@@ -22,3 +22,5 @@ whose stripe has no other record.
 as erased, or its site is expelled. Each confirmation reads those queues.
 
 **Test.** `TestNarrowingWaitsForTheDeletionsOfVersion1`, and the script of this name in `test/reproductions`.
+
+**Regression test.** `testQueuedDeletionsOutlastUpgrade` in `test/regressions`.

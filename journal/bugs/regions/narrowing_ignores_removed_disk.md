@@ -23,3 +23,5 @@ disk.
 were removed before version 3.
 
 **Test.** `TestNarrowingWaitsForTheErasureOfARemovedDisk`, and the script of this name in `test/reproductions`.
+
+**Regression test.** `testNarrowingWaitsForRemovedDisk` in `test/regressions`.

@@ -16,3 +16,5 @@ Repeating the old marking would have needed a scan after every return of a store
 
 **Tests.** `TestGroupOutsideItsRegionMovesOnceATargetHasRoom`, and
 `test/reproductions/placement/needed_group_stays_outside_region.py`.
+
+**Regression test.** `TestNeededGroupLeavesAReadmittedSite` in `test/regressions`.

@@ -20,3 +20,5 @@ then on.
 
 **Tests.** `TestRegionThatMayHaveBeenWiderWaitsForPreservedFragments`,
 `test/reproductions/placement/region_confirmed_despite_preserved_fragments.py`.
+
+**Regression test.** `testNarrowingWaitsForPreservedFragments` in `test/regressions`.

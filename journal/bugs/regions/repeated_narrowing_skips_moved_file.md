@@ -22,3 +22,5 @@ and projects too.
 the first.
 
 **Test.** `TestRepeatedNarrowingFindsAMovedFile`, and the script of this name in `test/reproductions`.
+
+**Regression test.** `testRepeatedNarrowingMovesRenamedFile` in `test/regressions`.

@@ -11,3 +11,5 @@ of the `unpublish`.
 **Fix.** For another root the agent reads the collection linearizably, and either refuses or narrows.
 
 **Tests.** `TestRegions//publish`, `test/reproductions/placement/republish_at_new_root_skips_narrowing.py`.
+
+**Regression test.** `testRepublishAtNewRootKeepsRegions` in `test/regressions`.

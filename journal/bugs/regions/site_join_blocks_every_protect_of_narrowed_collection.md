@@ -17,3 +17,5 @@ collection saves nothing. One with a rule but no stripe gets no exclusion: `publ
 
 **Tests.** `TestJoinPreservesTheContainmentInACollectionRegionWithoutStripes`, the script of this name in
 `test/reproductions/hang`, and `test/reproductions/placement/publish_widens_region_after_site_join.py`.
+
+**Regression test.** `testPublishDoesNotWidenAfterJoin` in `test/regressions`.

@@ -13,3 +13,5 @@ Records of earlier releases have no ID, and are filtered as before.
 
 **Tests.** `TestRestoreTakesRestrictionsFromCachedDirectories`, `TestReadOfALostProjectIsReportedOnlyForItsCollection`,
 `test/reproductions/wrong/audit_omits_reads_after_restore.py` and `audit_omits_reads_after_restore_by_path.py`.
+
+**Regression test.** `testAuditNamesSiteLostInRestore` and `testAuditHasReadThroughLaterProject` in `test/regressions`.

@@ -12,3 +12,5 @@ each retry used it again.
 
 **Tests.** `TestFilesThatLoseTheirCopiesDuringAFetchFailAlone`,
 `test/reproductions/wrong/deleted_neighbour_fails_snapshot_restore.py`.
+
+**Regression test.** `testUnreadableFileFailsAlone` in `test/regressions`.

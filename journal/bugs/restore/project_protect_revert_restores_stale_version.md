@@ -12,3 +12,5 @@ The times have their own field: in `reprotected_ns` they would have changed whic
 has.
 
 **Test.** `TestSnapshots/reverted`, `TestPinMakesACopyTheLatestOnlyOutsideSnapshots`.
+
+**Regression test.** `testRevertedFileIsLatest` in `test/regressions`.

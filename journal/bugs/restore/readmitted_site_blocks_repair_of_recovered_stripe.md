@@ -18,3 +18,5 @@ durability state in the access group. [A move has since replaced the mark](../re
 
 **Tests.** `TestGroupAtASiteThatIsReadmittedOutsideItsRegionIsRebuiltElsewhere`, and
 `test/reproductions/placement/readmitted_site_blocks_repair_of_recovered_stripe.py`.
+
+**Regression test.** `TestGroupOfAReadmittedSiteIsRebuilt` in `test/regressions`.

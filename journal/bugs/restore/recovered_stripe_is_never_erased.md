@@ -20,3 +20,5 @@ the moment of the exit, after the release if `compact` has asked for that.
 **Tests.** `TestRecoveredTargetIsPreservedOnlyForLaterContent`, `TestPreservedTargetStaysReplacedUntilItsRelease`,
 `test/reproductions/wrong/recovered_stripe_is_never_erased.py`, and
 `recovered_stripe_with_later_file_is_not_erased.py` beside it.
+
+**Regression test.** `testRecoveredStripeIsErased` and `testRecoveredStripeWithLaterFileIsErased` in `test/regressions`.

@@ -14,3 +14,5 @@ that the restore does not take it for silent.
 take nearly three hours; this was not measured.
 
 **Tests.** `TestStoredStripesOmitUnfinishedFragmentsFromBeforeARestart`, and the script `restore_counts_abandoned_fragments`.
+
+**Regression test.** `TestRestoreCountsNoUnfinishedFragment` in `test/regressions`.

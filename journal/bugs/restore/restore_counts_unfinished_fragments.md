@@ -15,3 +15,5 @@ case was refused.
 
 **Test.** `TestStoredStripesOmitOneWithOnlyUnfinishedFragments`, and
 `test/reproductions/wrong/restore_counts_unfinished_fragments.py`.
+
+**Regression test.** `TestRestoreCountsNoUnfinishedFragment` in `test/regressions`.

@@ -17,3 +17,5 @@ project as incomplete if none has it.
 
 **Tests.** `TestResetReplicaIsAWitnessAndASource`,
 `test/reproductions/wrong/restore_drops_named_file_from_project.py`.
+
+**Regression test.** `testRestoreKeepsNamedFile` in `test/regressions`.

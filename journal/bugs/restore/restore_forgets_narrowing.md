@@ -18,3 +18,5 @@ confirmed narrowing, and begins it again before a `protect` in another history.
 
 **Tests.** `TestGatewaysAndAgentsKeepRestrictionsWithoutAnyReplica`,
 `test/reproductions/placement/restore_forgets_narrowing.py`.
+
+**Regression test.** `testRestoreKeepsNarrowing` in `test/regressions`.

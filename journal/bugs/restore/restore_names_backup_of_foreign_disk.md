@@ -10,3 +10,5 @@ told the administrator to restore the one on that disk.
 **Fix.** It skips the backups of other federations.
 
 **Tests.** `TestNewestBackupIsNotOfAnotherFederation`, `test/reproductions/wrong/restore_names_backup_of_foreign_disk.py`.
+
+**Regression test.** `TestDiskOfAnotherFederationIsIgnored` in `test/regressions`.

@@ -17,3 +17,5 @@ before it proposes anything.
 
 **Tests.** `TestFixturesKeepEveryKindOfState/*/backup`, for versions 1 and 2, and
 `test/reproductions/wrong/restore_of_earlier_version_reuses_snapshot_id.py`.
+
+**Regression test.** `testRestoreOfVersion2ReusesNoSnapshotID` in `test/regressions`.

@@ -21,3 +21,5 @@ copies it binds every wider stripe of the collection, which can delay the repair
 **Tests.** `TestRestoredRuleBindsTheStripeOfADuplicate`,
 `test/reproductions/placement/restore_regenerates_narrowed_data_outside_region.py`, and
 `restore_regenerates_narrowed_duplicate_outside_region.py` beside it.
+
+**Regression test.** `testRepairKeepsToRestoredPathRegion` and `testRepairKeepsToRegionOfDuplicate` in `test/regressions`.

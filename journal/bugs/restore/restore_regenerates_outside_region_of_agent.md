@@ -20,3 +20,5 @@ needs `protect`.
 **Tests.** `TestNoRegenerationOfARestoredStripeThatWasNarrowed`,
 `test/reproductions/placement/restore_regenerates_outside_region_of_agent.py`, and
 `restore_regenerates_path_outside_region_of_agent.py` beside it.
+
+**Regression test.** `testRepairKeepsToRestoredPathRegion` and `testRepairKeepsToRestoredCollectionRegion` in `test/regressions`.

@@ -15,3 +15,5 @@
 **Cost.** IDs have 13 digits after a restore.
 
 **Tests.** `TestRestoreKeepsPrunedSnapshotsAndSkipsLostIDs`, `test/reproductions/wrong/restore_reuses_snapshot_id.py`.
+
+**Regression test.** `testRestoreReusesNoSnapshotID` in `test/regressions`.

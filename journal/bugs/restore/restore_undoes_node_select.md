@@ -11,3 +11,5 @@ original took the epoch with its stale disks, and the clone was refused. Without
 refusal, and its higher epoch then does not count.
 
 **Tests.** `TestFencedCopyStaysFencedAfterARestore`, `test/reproductions/wrong/restore_undoes_node_select.py`.
+
+**Regression test.** `TestRestoreKeepsTheSelectedCopyOfAStore` in `test/regressions`.

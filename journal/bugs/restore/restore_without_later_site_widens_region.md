@@ -14,3 +14,5 @@ equals the collection's.
 
 **Tests.** `TestRestoreKeepsTheLaterOfTwoRegionsWithEqualSites` in two packages, and
 `test/reproductions/placement/restore_without_later_site_widens_region.py`.
+
+**Regression test.** `testRestoreKeepsLaterOfEqualRegions` in `test/regressions`.

@@ -17,3 +17,5 @@ history than its replica's counts it as lost.
 **Tests.** `TestSiteReturnsFromAMistakenRestore`,
 `test/reproductions/hang/undone_restore_never_rejoins_after_declare_lost.py`, and
 `test/reproductions/wrong/lost_sites_hide_other_history.py`.
+
+**Regression test.** `TestLostSitesDoNotRecoverTheirHistory` in `test/regressions`.

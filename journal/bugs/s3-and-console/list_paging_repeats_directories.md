@@ -26,3 +26,5 @@ name.
 
 **Test.** `TestChildrenAreListedInPathOrderFromAnyStart`, which fails without the fix, and
 `test/reproductions/wrong/list_paging_repeats_directories.py`.
+
+**Regression test.** `testPagesListDirectoryOnce` in `test/regressions`.

@@ -12,3 +12,5 @@ and a project's name. Another user's name stays hidden, so only `publish` itself
 **Cost.** One linearizable read.
 
 **Test.** `TestDryRunReadsTheCurrentCollection`.
+
+**Regression test.** `testDryRunAfterUnpublish` in `test/regressions`.

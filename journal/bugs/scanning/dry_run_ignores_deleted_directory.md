@@ -10,3 +10,5 @@ fetch exited 3.
 **Fix.** It reports such a directory as a failure.
 
 **Tests.** `TestFetchPlanFailsADeletedCopyOfADirectory`, `test/reproductions/wrong/dry_run_ignores_deleted_directory.py`.
+
+**Regression test.** `testDryRunFailsDeletedCopies` in `test/regressions`.

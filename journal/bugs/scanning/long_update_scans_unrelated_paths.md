@@ -13,3 +13,5 @@ collection made every `project update` exit 1.
 still scans the whole collection, and an unreadable directory must be excluded.
 
 **Tests.** `TestLongScanIsSplitIntoRequests` and `test/reproductions/other/long_update_scans_unrelated_paths.py`.
+
+**Regression test.** `testLongUpdateScansOnlyItsPaths` in `test/regressions`.

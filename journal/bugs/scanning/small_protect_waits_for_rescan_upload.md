@@ -12,3 +12,5 @@ the lock, since it could otherwise starve.
 **Cost.** A long protect may scan up to three more times.
 
 **Test.** `TestProtectDoesNotWaitForTheUploadOfARepeatedStage`.
+
+**Regression test.** `testSmallProtectOvertakesRepeatedStage` in `test/regressions`.

@@ -15,3 +15,5 @@ It is thereby ordered just after the `unpublish`. The incarnation comes from the
 
 **Tests.** `TestItemChangeDoesNotMirrorThePartialIndexOfALaterPublish`, which fails without either part, and
 `test/reproductions/wrong/update_during_republish_drops_items.py`.
+
+**Regression test.** `testUpdateDuringRepublishKeepsItems` in `test/regressions`.

@@ -11,3 +11,5 @@ window.
 now.
 
 **Test.** `TestBookingDoesNotDropAnotherWindow`.
+
+**Regression test.** `testLaterBookingKeepsRunningAbsence` in `test/regressions`.

@@ -10,3 +10,5 @@ as in an outage, although waiting cannot help.
 **Fix.** If no core has answered, the error also names `FEDSTORE_CORE_ADDRESSES`.
 
 **Test.** `TestErrorNamesTheRedirectVariableIfNoCoreAnswers`.
+
+**Regression test.** `TestErrorOfAMovedCoreNamesTheRemedy` in `test/regressions`.

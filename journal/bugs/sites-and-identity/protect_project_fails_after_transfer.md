@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestProtectOfAProjectSkipsATransferredCollection`.
+
+**Regression test.** `testProtectSkipsTransferredCollection` in `test/regressions`.

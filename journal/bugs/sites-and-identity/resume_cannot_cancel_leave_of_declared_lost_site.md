@@ -23,3 +23,5 @@ earlier.
 
 **Test.** `TestLeaveOfASiteThatWasDeclaredLostIsCancelledUntilItIsComplete` and
 `test/reproductions/other/resume_cannot_cancel_leave_of_declared_lost_site.py`.
+
+**Regression test.** `TestResumeCancelsTheLeaveOfALostSite` in `test/regressions`.

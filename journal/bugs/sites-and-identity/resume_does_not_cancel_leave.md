@@ -9,3 +9,5 @@
 **Fix.** From version 3, only a window in progress counts. Cancelling a leave keeps a later window.
 
 **Test.** `TestResumeCancelsALeaveAndKeepsALaterWindow`.
+
+**Regression test.** `testResumeCancelsLeaveBeforeWindow` in `test/regressions`.

@@ -10,3 +10,5 @@
 departure needs approvals to undo.
 
 **Test.** `TestResumeCancelsALeaveDuringAWindow`.
+
+**Regression test.** `testResumeCancelsLeaveDuringWindow` in `test/regressions`.

@@ -14,3 +14,5 @@ Other profiles that know no current address still need `FEDSTORE_CORE_ADDRESSES`
 
 **Tests.** `TestAddressIsRecordedByAProfileThatKnowsOnlyMovedCores`, and
 `test/reproductions/other/stale_profile_cannot_record_core_address.py`.
+
+**Regression test.** `TestStaleProfileRecordsACoreAddress` in `test/regressions`.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestRestartedAgentOfADisabledOwnerServesATransferredCollection`.
+
+**Regression test.** `testTransferredCollectionIsServedAfterRestart` in `test/regressions`.

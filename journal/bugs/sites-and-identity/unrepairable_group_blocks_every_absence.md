@@ -12,3 +12,5 @@ with both lost stores is still refused, because its absence could make them unre
 
 **Test.** `TestUnrepairedSitesShareAStripeWithTheBookingSite`, and
 `test/reproductions/other/unrepairable_group_blocks_every_absence.py`.
+
+**Regression test.** `testUnrelatedLossPermitsAbsence` in `test/regressions`.

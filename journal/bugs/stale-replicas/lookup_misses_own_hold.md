@@ -11,3 +11,6 @@
 [remains](lookup_precedes_end_of_holds.md).
 
 **Tests.** `TestChangesOfHoldsReportTheirPositions`, and the script `lookup_misses_own_hold`.
+
+**Later.** A project's pin now keeps a pruned version, so the copy has no `delete_after` that a tag could clear. The script's
+trigger no longer exists, and it has no port.

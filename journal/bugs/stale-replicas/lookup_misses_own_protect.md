@@ -13,3 +13,5 @@ as current, and omitted a new file (P69).
 **Cost.** One more linearizable read for a command with `--region`.
 
 **Test.** `TestNarrowingACollectionMovesAnEarlierCopy`, and the script `lookup_misses_own_protect`.
+
+**Regression test.** `testLookupShowsOwnProtect` in `test/regressions`.

@@ -14,3 +14,5 @@
 `status` at that site also [said that it cannot reach a majority](one_broken_link_makes_status_deny_majority.md).
 
 **Tests.** `TestCoreWithAStaleReplicaListsItsNodes`, `test/reproductions/wrong/one_broken_link_hides_site_warnings.py`.
+
+**Regression test.** `testStatusOfStaleCore` in `test/regressions`.

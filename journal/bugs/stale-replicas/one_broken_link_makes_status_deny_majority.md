@@ -13,3 +13,5 @@ administrators ask the other voters at once, and use the first current answer. I
 **Cost.** The answer takes 2 s behind a cut link, as before, and up to 2.5 s longer if no voter is current.
 
 **Tests.** `TestStatusIsStaleOnlyIfNoVoterIsCurrent`, `test/reproductions/wrong/one_broken_link_makes_status_deny_majority.py`.
+
+**Regression test.** `testStatusOfStaleCore` in `test/regressions`.

@@ -19,3 +19,5 @@
 
 **Test.** `TestLookupIncludesTheWritesOfAnotherProcess`, and
 `test/reproductions/wrong/open_client_misses_writes_of_its_profile.py`.
+
+**Regression test.** `testOpenClientSeesWritesOfItsProfile` in `test/regressions`.

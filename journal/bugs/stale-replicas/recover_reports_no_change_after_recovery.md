@@ -15,3 +15,5 @@ the wait of all 10 groups, so the administrator is not told that the unsafe over
 
 **Tests.** `TestTrustDiskEndsTheWaitForAMissingVoter`,
 `test/reproductions/wrong/recover_reports_no_change_after_recovery.py`.
+
+**Regression test.** `testRecoverReportsItsGroups` in `test/regressions`.

@@ -24,3 +24,5 @@ skew, and the earlier 10 minutes.
 
 **Test.** `TestStaleAccessListsNoVersionWhoseItemsArePruned`, and
 `test/reproductions/wrong/stale_access_lists_pruned_items.py`.
+
+**Regression test.** `testStaleAccessListsCurrentItems` in `test/regressions`.

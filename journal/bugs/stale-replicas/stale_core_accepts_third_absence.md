@@ -10,3 +10,5 @@ stopped. Its `site away` exited 0, and the file was unreadable during the absenc
 **Fix.** It waits for a linearizable read. After 5 s without one, the client tries another core.
 
 **Test.** `TestSiteTableOfABookingNeedsTheLeaderOfDurability`.
+
+**Regression test.** `testStaleCoreRefusesThirdAbsence` in `test/regressions`.

@@ -19,3 +19,5 @@ lookup from a group that is over 15 s old.
 **Cost.** Such lookups go to another site.
 
 **Test.** `TestStaleShardReportsNoAbsence`, and `test/reproductions/wrong/stale_shard_reports_absent_path.py`.
+
+**Regression test.** `testStaleShardReportsNoAbsence` in `test/regressions`.

@@ -26,3 +26,5 @@ adopts each readable one in place, which ends the mark without a new log command
 
 **Test.** `TestAbsentDisksAreNotReportedAsDamage` or `TestReturningDiskEndsTheDamageThatItsAbsenceCaused`, which
 fails without the fix, and `test/reproductions/wrong/brief_disk_absence_marks_copy_lost.py`.
+
+**Regression test.** `TestBriefDiskAbsenceLosesNoCopy` in `test/regressions`.

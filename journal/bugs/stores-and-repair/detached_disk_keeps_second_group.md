@@ -26,3 +26,5 @@ was still not rebuilt after 50 grace periods, and a failing exchange stopped a r
 **Test.** `TestSiteWithARemovedDiskGetsNoOtherGroup`, `TestFailingExchangeDelaysARepairOnlyBriefly` and
 `test/reproductions/placement/detached_disk_keeps_second_group.py`. `TestLimitOnlyTargetGetsASecondGroupUnlessARemovedDiskIsErased`
 tests this limit of the [trust model](../../../docs/promises.md#removed-disks).
+
+**Regression test.** `TestSiteWithARemovedDiskTakesNoSecondGroup` in `test/regressions`.

@@ -9,3 +9,5 @@
 **Fix.** It returns early only if the label at the path has that ID and store.
 
 **Test.** `TestDiskThatWasExchangedWhileItsStoreWasStoppedIsLabelled`.
+
+**Regression test.** `testDiskOfStoppedStoreIsAdded` in `test/regressions`.

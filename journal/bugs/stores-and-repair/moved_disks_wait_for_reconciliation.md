@@ -23,3 +23,5 @@ which doubles from 1 s to the periodic pause.
 
 **Test.** `TestGroupOfAnotherStoreIsExaminedAgainBeforeThePeriodicPass`, which fails without the fix, and
 `test/reproductions/other/moved_disks_wait_for_reconciliation.py`.
+
+**Regression test.** `testMovedDisksAreServedPromptly` in `test/regressions`.

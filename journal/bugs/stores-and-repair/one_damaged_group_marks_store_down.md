@@ -27,3 +27,5 @@ the damage. Only damage that the core does not know does that now.
 
 **Test.** `TestProbeQueuesTheDamageThatItFinds`, which fails without the fix, and
 `test/reproductions/wrong/one_damaged_group_marks_store_down.py`.
+
+**Regression test.** `testDamagedGroupDoesNotMarkStoreDown` in `test/regressions`.

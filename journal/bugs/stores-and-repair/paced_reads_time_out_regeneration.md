@@ -15,3 +15,5 @@ only after 20 s of silence; without any hedge, one hung store would stall the re
 still falls back to decoding if the agent sends nothing within the target's own idle timeout.
 
 **Test.** `TestPacedReadHedgesOnlyALongSilence`, and `test/reproductions/other/paced_reads_time_out_regeneration.py`.
+
+**Regression test.** `TestRegenerationKeepsToTheBudgetsOfItsSources` in `test/regressions`.

@@ -23,3 +23,5 @@ of the site of its agent.
 
 **Test.** `TestReadForARegenerationTakesTheRepairBudget`, and
 `test/reproductions/other/regeneration_exceeds_source_budget.py`.
+
+**Regression test.** `TestRegenerationKeepsToTheBudgetsOfItsSources` in `test/regressions`.

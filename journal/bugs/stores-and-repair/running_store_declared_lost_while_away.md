@@ -20,3 +20,5 @@ declaration. Under version 3 the state machine refuses the declaration of a stor
 
 **Test.** `TestStoreThatReportsToAnotherCoreIsNotMarkedDown`, `TestLateDeclarationDoesNotLoseAStoreThatReportsAgain`,
 and `test/reproductions/other/running_store_declared_lost_while_away.py`.
+
+**Regression test.** `testRunningStoreIsNotDeclaredLost` in `test/regressions`.

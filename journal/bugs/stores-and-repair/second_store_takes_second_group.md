@@ -19,3 +19,5 @@ manifest would have needed a new log command.
 
 **Tests.** `TestStoreRefusesAGroupWhileItsSiblingKeepsAnother`,
 `test/reproductions/placement/second_store_takes_second_group.py`.
+
+**Regression test.** `TestSecondStoreTakesNoSecondGroupAfterARestore` in `test/regressions`.

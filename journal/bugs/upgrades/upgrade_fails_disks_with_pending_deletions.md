@@ -24,3 +24,5 @@ ordinary listing omits a disk that was absent at the store's start and so counts
 
 **Test.** `TestUnboundDiskIsKnownByItsQueuedDeletions`, which fails without the fix, and
 `test/reproductions/other/upgrade_fails_disks_with_pending_deletions.py`.
+
+**Regression test.** `testQueuedDeletionsOutlastUpgrade` in `test/regressions`.
