@@ -49,7 +49,6 @@ type fragmentFile struct {
 	headerSize  int
 	// dataCellCount is the number of payload cells in a row.
 	dataCellCount int
-	hasTrailer    bool
 }
 
 // isComplete reports whether the last cell has been written, until which the hash is zero.
@@ -125,25 +124,37 @@ func readFragmentHeader(path string) (fragmentFile, bool) {
 		payloadSize:   binary.LittleEndian.Uint64(prefix[payloadSizeOffset:]),
 		headerSize:    int(binary.LittleEndian.Uint32(prefix[headerSizeOffset:])),
 		dataCellCount: int(prefix[dataGroupCountOffset]) * int(prefix[dataFragmentCountOffset]),
-		hasTrailer:    binary.LittleEndian.Uint32(prefix[formatOffset:]) == formatWithTrailer,
 	}, true
 }
 
-// computeCellHash returns the hash of the cells, or "" if the file cannot be read, or has a wrong size or trailer.
+// computeCellHash returns the hash of the cells, or "" if the file cannot be read, or has a wrong size or trailer. A store
+// upgrades a file in place: it appends the trailer, and then changes the header's format.
 func (f fragmentFile) computeCellHash() string {
 	data := readAvailableFile(f.path)
 	bodySize := f.headerSize + (int(f.payloadSize)+f.dataCellCount-1)/f.dataCellCount
-	if f.hasTrailer && !hasIntactTrailer(data, bodySize) || !f.hasTrailer && len(data) != bodySize {
+	if len(data) < bodySize {
+		return ""
+	}
+	if binary.LittleEndian.Uint32(data[formatOffset:]) == formatWithTrailer {
+		if !hasIntactTrailer(data, bodySize) {
+			return ""
+		}
+	} else if paddedSize, paritySize := getTrailerLayout(bodySize); len(data) > paddedSize+paritySize {
 		return ""
 	}
 	return computeHash(data[f.headerSize:bodySize])
 }
 
-func hasIntactTrailer(data []byte, bodySize int) bool {
+func getTrailerLayout(bodySize int) (paddedSize, paritySize int) {
 	bodySectorCount := (bodySize + sectorSize - 1) / sectorSize
-	parity := make([]byte, max(1, bodySectorCount/sectorsPerParitySector)*sectorSize)
+	return bodySectorCount * sectorSize, max(1, bodySectorCount/sectorsPerParitySector) * sectorSize
+}
+
+func hasIntactTrailer(data []byte, bodySize int) bool {
+	paddedSize, paritySize := getTrailerLayout(bodySize)
+	parity := make([]byte, paritySize)
 	for chunk := range slices.Chunk(data, len(parity)) {
 		subtle.XORBytes(parity, parity, chunk)
 	}
-	return len(data) == bodySectorCount*sectorSize+len(parity) && bytes.Count(parity, []byte{0}) == len(parity)
+	return len(data) == paddedSize+paritySize && bytes.Count(parity, []byte{0}) == len(parity)
 }
