@@ -131,10 +131,12 @@ func (d *Directory) findOrCreate(parent *openDirectory, mode openMode) (fs.FileI
 		if d.version != nil {
 			creationMode = addOwnerBits(d.getIndexedMode())
 		}
+		if err := d.tree.Mirror.claimDirectory(parent, d.path); err != nil {
+			return nil, err
+		}
 		if err := parent.root.Mkdir(name, creationMode); err == nil {
 			d.isCreated = true
 			d.tree.writeLog.addEntry(createdDirectory, d.path, 0, time.Time{})
-			d.tree.Mirror.recordDirectory(d.path, true)
 		} else if !errors.Is(err, fs.ErrExist) {
 			return nil, err
 		}

@@ -167,6 +167,31 @@ func (m *Mirror) recordDirectory(directoryPath string, isCreated bool) {
 	}
 }
 
+// claimListedDirectory records that m will create directoryPath, if that is absent and has no record. The records of a
+// listing then share one sync.
+func (m *Mirror) claimListedDirectory(directoryPath string) {
+	if m == nil || m.state.GetRecord(directoryPath) != nil {
+		return
+	}
+	if err := m.withEntry(directoryPath, func(*openDirectory, fs.FileInfo) error { return nil }); errors.Is(err, fs.ErrNotExist) {
+		m.recordDirectory(directoryPath, true)
+	}
+}
+
+// claimDirectory precedes the creation of directoryPath in parent, so that the next run knows it after a crash.
+func (m *Mirror) claimDirectory(parent *openDirectory, directoryPath string) error {
+	if m == nil {
+		return nil
+	}
+	if _, err := parent.root.Lstat(path.Base(directoryPath)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if !m.ownsDirectory(directoryPath) {
+		m.recordDirectory(directoryPath, true)
+	}
+	return m.state.SyncRecord(directoryPath)
+}
+
 func hasEqualContent(a, b *pb.FileVersion) bool {
 	return a != nil && a.Type == b.Type && a.Size == b.Size && bytes.Equal(a.Hash, b.Hash)
 }

@@ -135,6 +135,7 @@ func (t *Tree) findDirectory(directoryPath string, version *pb.FileVersion) *Dir
 	parent := t.findDirectory(path.Dir(directoryPath), nil)
 	parent.addListedName(path.Base(directoryPath))
 	_ = t.Mirror.MarkListed([]byte(directoryPath)) // AddEntry has accepted a path beneath it.
+	t.Mirror.claimListedDirectory(directoryPath)
 	parent.referenceCount.Add(1)
 	directory := &Directory{tree: t, parent: parent, path: directoryPath, version: version}
 	directory.referenceCount.Store(1)

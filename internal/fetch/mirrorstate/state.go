@@ -52,7 +52,9 @@ type State struct {
 	// file is nil if a read-only State has no log.
 	file *os.File
 	// buffer follows the fileSize bytes of file.
-	fileSize               uint64
+	fileSize uint64
+	// syncedSize is fileSize at the last sync.
+	syncedSize             uint64
 	buffer                 []byte
 	isUnsynced, hasChanged bool
 	err                    error
@@ -288,7 +290,20 @@ func (s *State) Sync() error {
 	if s.err != nil {
 		return fmt.Errorf("record the mirror's state: %w", s.err)
 	}
+	s.syncedSize = s.fileSize
 	return nil
+}
+
+// SyncRecord is Sync unless the record of path is on the disk already.
+func (s *State) SyncRecord(path string) error {
+	s.mutex.RLock()
+	offset, exists := s.offsetsByPath[s.getKey([]byte(path))]
+	isSynced := exists && offset&^listedBit < s.syncedSize
+	s.mutex.RUnlock()
+	if isSynced {
+		return nil
+	}
+	return s.Sync()
 }
 
 // BeginListing makes every path unlisted.
