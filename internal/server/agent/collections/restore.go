@@ -153,6 +153,7 @@ func (r *Registry) repeatRegistrations(ctx context.Context, response *pb.BeginEp
 			continue
 		}
 		if orderErr == nil && proto.Equal(merged, current[name]) {
+			r.GetState(name).registrationError.Store(nil) // An undone restore may have set it.
 			continue
 		}
 		var registered *pb.RegisterCollectionResponse

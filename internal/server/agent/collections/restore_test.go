@@ -164,6 +164,24 @@ func TestPublishKeepsTheOptionsOfALostUnpublishedCollection(t *testing.T) {
 	}
 }
 
+func TestUndoneRestoreEndsItsRefusal(t *testing.T) {
+	const owner = "owner@site01"
+	runtime := transporttest.NewFederation(t, site).NewServer(agentPrincipal).Runtime
+	r := &Registry{Runtime: runtime, Publishing: &refusingPublishingClient{}}
+	moved := &pb.Collection{Id: 7, Name: collectionName, Owner: owner}
+	r.recordRegistrations(9, moved)
+	// The first restore has lost the move to this agent, and the second has it.
+	for index, collections := range [][]*pb.Collection{nil, {moved}} {
+		registry := proto.CloneOf(runtime.Trust.GetRegistry())
+		registry.Version = uint64(index+1) << 40
+		runtime.Trust.Update(registry)
+		_, err := r.repeatRegistrations(t.Context(),
+			&pb.BeginEpochResponse{Publisher: &pb.Publisher{Owner: owner}, Collections: collections, AccessIndex: registry.Version})
+		require.NoError(t, err)
+		require.Equal(t, collections == nil, r.GetState(collectionName).GetRegistrationError() != nil, "restore %d", index)
+	}
+}
+
 func TestOptionsOutliveAnUnpublicationThatTheAgentMissed(t *testing.T) {
 	runtime := transporttest.NewFederation(t, site).NewServer(agentPrincipal).Runtime
 	r := &Registry{Runtime: runtime}
