@@ -12,6 +12,10 @@
 
 **Fix.** It also takes the current versions.
 
-**Limit.** Once both the original and its copy are gone, nothing records which content the path had. `audit data` still has the records.
+Once both the original and its copy were gone, the records were still omitted. The filter now reads the traces, which name the stripes of
+each deleted copy. A project's audit may not read those, so for a path that it no longer has, it keeps every seed of the collection.
+
+**Limit.** The audit of a project's directory that still has items omits the seeds that opened only a duplicate which has left it.
+The audits of that file, of the whole project and of the collection have them.
 
 **Test.** `TestAuditFollowsASeedToTheOtherPathsOfItsBlobs`.

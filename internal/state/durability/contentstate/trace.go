@@ -12,7 +12,7 @@ import (
 
 // The items of a stripe name only the paths from which its records were read. A trace records that a
 // stripe still holds data that nothing leads to any more: of a hash whose blob, part or record has left the
-// stripe, or of a path whose copy has been deleted. A narrowing reads the traces, and a sweep deletes those
+// stripe, or of a path whose copy has been deleted. Narrowings and audits read the traces, and a sweep deletes those
 // whose stripe is gone.
 
 func encodeHashTracePrefix(collectionID uint64, hash []byte) []byte {
@@ -37,6 +37,14 @@ func listTracedStripeIDs(reader kv.Reader, collectionID uint64, hash []byte) (st
 		return nil
 	})
 	return stripeIDs, err
+}
+
+// ScanPathTraces calls visit for each path within scope that has lost a copy, with each stripe that may still hold its
+// content. path is valid during the call.
+func ScanPathTraces(reader kv.Reader, collectionID uint64, scope []byte, visit func(path []byte, stripeID uint64) error) error {
+	return ScanSubtree(reader, encodePathTracePrefix(collectionID, nil), scope, 8, func(path, key, _ []byte) error {
+		return visit(path, keyspace.DecodeFinalNumber(key))
+	})
 }
 
 // savePathTraces records the stripes of blob for a path that loses its copy. An empty file has no data.

@@ -51,11 +51,11 @@ func (s *widerSearch) examineBlobs(paths [][]byte) error {
 		}
 		return s.examineBlob(durableCopy, blob)
 	}
-	examineTrace := func(path, key, _ []byte) error { return s.examineHolder(keyspace.DecodeFinalNumber(key), path, false) }
+	examineTrace := func(path []byte, stripeID uint64) error { return s.examineHolder(stripeID, path, false) }
 	for _, scope := range paths {
 		err := ScanSubtree(s.reader, keyspace.EncodeKey(keyspace.PrefixCopy, s.CollectionID), scope, keyspace.HashSize, examineCopy)
 		if err == nil && s.hasTraces {
-			err = ScanSubtree(s.reader, encodePathTracePrefix(s.CollectionID, nil), scope, 8, examineTrace)
+			err = ScanPathTraces(s.reader, s.CollectionID, scope, examineTrace)
 		}
 		if err != nil {
 			return err

@@ -18,6 +18,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/catalog/listing"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
@@ -46,9 +47,11 @@ type auditFilter struct {
 	// orphans holds the results of loadOrphans by project ID.
 	orphans map[uint64]map[uint64][]orphanPaths
 	seeds   *cache.Cache[uint64, *seedContent]
-	// pathsByHash holds the current and saved versions within path, unless hasOmittedPaths is set.
-	pathsByHash     map[blobID][][]byte
-	hasOmittedPaths bool
+	// pathsByHash holds the current and saved versions within path, and deletedPathsByStripe the paths that have lost a copy,
+	// unless hasOmittedPaths is set.
+	pathsByHash          map[blobID][][]byte
+	deletedPathsByStripe map[uint64][][]byte
+	hasOmittedPaths      bool
 }
 
 // pathChange is a project version from which on the project may, or cannot, hold a file within a path.
@@ -139,8 +142,8 @@ func (f *auditFilter) loadChanges(ctx context.Context, reportProgress func() err
 
 var errTooManyPaths = errors.New("the audit's path has too many files")
 
-// loadHashes sets f.pathsByHash. A record names only the path from which its blob was first read, and its seed
-// opens every renamed or duplicated file of that hash.
+// loadHashes sets f.pathsByHash and f.deletedPathsByStripe. A record names only the path from which its blob was first
+// read, and its seed opens every renamed or duplicated file of that hash.
 func (f *auditFilter) loadHashes(ctx context.Context, name string) error {
 	f.pathsByHash = map[blobID][][]byte{}
 	pathCount, listQuery := 0, &listing.Query{Path: f.path, Recursive: true, IncludeVersions: true}
@@ -157,12 +160,34 @@ func (f *auditFilter) loadHashes(ctx context.Context, name string) error {
 		return nil
 	}
 	err := listing.ScanPages(ctx, f.Request, name, &pb.Consistency{Linearizable: true}, listQuery, addPage)
+	switch {
+	case err != nil && errcode.Get(err) != errcode.NotFound:
+	case f.resolved.Project == nil:
+		err = f.loadDeletedPaths() // After the listing, so that one of the two has a copy that is deleted meanwhile.
+	case pathCount == 0:
+		// Nothing records the content of a former item, and the traces have paths that the project never had.
+		f.hasOmittedPaths = true
+		return nil
+	}
 	// Corrupt means that the project has changed during the listing.
 	f.hasOmittedPaths = errors.Is(err, errTooManyPaths) || errcode.Get(err) == errcode.Corrupt
 	if f.hasOmittedPaths || errcode.Get(err) == errcode.NotFound {
 		return nil
 	}
 	return err
+}
+
+// loadDeletedPaths sets f.deletedPathsByStripe for the audit of a collection.
+func (f *auditFilter) loadDeletedPaths() error {
+	f.deletedPathsByStripe = map[uint64][][]byte{}
+	pathCount, manifests := 0, f.Replica.GetReader(raftgroup.Durability)
+	return contentstate.ScanPathTraces(manifests, f.resolved.GetID(), f.path, func(path []byte, stripeID uint64) error {
+		if pathCount++; pathCount > maxCachedSeedPathCount {
+			return errTooManyPaths
+		}
+		f.deletedPathsByStripe[stripeID] = append(f.deletedPathsByStripe[stripeID], bytes.Clone(path))
+		return nil
+	})
 }
 
 // toPathChange returns nil for a record of the history that cannot concern f.path.
@@ -355,6 +380,7 @@ func (f *auditFilter) getSeedContent(stripeID uint64) (*seedContent, error) {
 	if err != nil || !hasRecords {
 		return nil, err
 	}
+	seed.paths = append(seed.paths, f.deletedPathsByStripe[stripeID]...)
 	slices.SortFunc(seed.paths, bytes.Compare)
 	seed.paths = slices.CompactFunc(seed.paths, bytes.Equal)
 	f.seeds.SetWeighted(stripeID, seed, 1+len(seed.paths))

@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/catalogtest"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 func TestAuditKeepsTheSeedOfADeletedStripeAndSkipsAnUnpublishedStage(t *testing.T) {
@@ -95,17 +96,33 @@ func TestAuditFollowsASeedToTheOtherPathsOfItsBlobs(t *testing.T) {
 	original, renamed, other := catalogtest.NewFile(id, "old", 1), catalogtest.NewFile(id, "new", 1), catalogtest.NewFile(id, "other", 2)
 	// This file has no copy, as after the expiry of a release.
 	duplicate := catalogtest.NewFile(id, "duplicate", 1)
-	f.PublishFiles(original, renamed, other, duplicate)
+	// This one loses both its original and its copy.
+	deleted := catalogtest.NewFile(id, "directory/deleted", 1)
+	f.PublishFiles(original, renamed, other, duplicate, deleted)
 	stripeID := f.SaveBlobs(original)
 	f.SaveBlobs(other)
 	f.LinkCopy(renamed)
-	f.ShareFiles("study", "data/old")
+	f.LinkCopy(deleted)
+	f.ShareFiles("study", "data/old", "data/directory/deleted")
 	f.DeleteFile(id, "old")
 	require.Equal(t, []uint64{stripeID}, f.GetPackSeeds(catalogtest.Bob, "study", stripeID))
+	_, err := f.ConnectClients(catalogtest.Alice).RemoveItems(f.Ctx, f.NewProjectRequest("study", "data/directory/deleted"))
+	require.NoError(t, err)
+	f.DeleteFile(id, "directory/deleted")
+	for _, action := range []pb.CopyAction{pb.CopyAction_COPY_ACTION_RELEASE, pb.CopyAction_COPY_ACTION_DELETE} {
+		update := &pb.UpdateCopiesCommand{Action: action, Files: []*pb.FileVersion{deleted}, RetentionPeriodNs: 1}
+		_, err := f.Stripes.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_UpdateCopies{UpdateCopies: update}})
+		require.NoError(t, err)
+	}
+	durableCopy, err := contentstate.GetCopy(f.Stripes.Reader, id, deleted.Path, deleted.Hash)
+	require.NoError(t, err)
+	require.Nil(t, durableCopy)
 
 	for target, expected := range map[[2]string][]string{
 		{"data", "old"}: {"[data/old]"}, {"data", "new"}: {"[data/new]"}, {"data", "other"}: nil,
-		{"data", "duplicate"}: {"[data/duplicate]"},
+		{"data", "duplicate"}: {"[data/duplicate]"}, {"data", "absent"}: nil,
+		{"data", "directory/deleted"}: {"[data/directory/deleted]"}, {"data", "directory"}: {"[data/directory/deleted]"},
+		{"study", "data/directory/deleted"}: {"[data]"},
 		// A manager of the project must not learn a path that it lacks.
 		{"study", "data"}: {"[data/old]"}, {"study", "data/new"}: nil,
 	} {
