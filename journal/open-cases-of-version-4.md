@@ -5,7 +5,7 @@ Independent testers (models) reported these.
 | Case | Why it stays |
 |---|---|
 | A restore does not notice project items that a later shard pruned under federation version 3 | That version records no pruning. It needs `--allow-data-loss`, or no witness of the later entries |
-| After a restore, the new owner of a transferred collection can list names that its former owner had excluded since the backup | The former agent repeats only regions. By reading |
+| After a restore, the new owner of a transferred collection can list names that its former owner had excluded since the backup | By reading. [Four rules](decisions/suspension.md#limits) were considered, and each leaks or loses data |
 | An addition of over 256 paths under version 3 is withheld until `project add --confirm-withheld`, if it precedes the last change of voters or of a site's state | No stored field tells it from an addition of version 2 |
 | A pinned copy that version 3 has swept is still deleted if an `unprotect` may cover its path | The two releases look alike, and no pin may override an owner's erasure |
 | `s5cmd sync --delete` can delete every local file after a failed listing, and exits with an error | It does so with any server. The next sync downloads them again |
@@ -20,4 +20,4 @@ Independent testers (models) reported these.
 | On a disk, `protect` of 4 GiB at 10 Gbit/s took 8.5 to 9.4 s against 6.1 s on 6960906. On tmpfs it is now faster, and the restore 5 to 9% slower | The disk's rate varies, and the earlier difference is not explained |
 | A small protect with a retention, or with a site already down, can still wait 12 s when its leaders' site fails | By reading. Not fixed |
 | The model does not see the copies that `unprotect` has released, and seed 4 of its project links raises a false alarm | Gaps of the test |
-| `audit NAME:PATH` omits the key reads of a duplicate file once both its copy and its original are gone. Its fetches stay listed | Run. The case with an original is fixed |
+| `audit PROJECT:DIRECTORY` omits the key reads that concern only a duplicate file which has left that directory | By reading. The audits of the file, the project and the collection have them |

@@ -53,7 +53,15 @@ confirmation under that index, so the next restore voids all confirmations and a
 
 - An agent of 6960906 does not know of the suspension. It scans, the core refuses each batch, and that ends its epoch.
 - A confirmation by sites asks no agent, so a lost narrowing binds only that agent's later saves and regenerations.
-- The former agent of a transferred collection repeats its regions, but not its exclusions.
+- The former agent of a transferred collection repeats its regions, but not its exclusions, so the new owner can list names that were
+  excluded after the backup. No rule below was built:
+
+  | Rule | Why not |
+  |---|---|
+  | The former agent repeats its exclusions at the confirmation | An owner lists a suspended collection before that. The agent is often gone, and may no longer write the index |
+  | The record of the transfer has the exclusions | Every user receives the site registry, and patterns name what they hide |
+  | A restore that repeats a transfer deletes the collection's index | Snapshots have the same names, and deleting those loses data |
+  | A restore does not repeat the transfer | The collection returns to a user who may have left, and who then reads what its new owner has saved |
 
 ## The default confirmation
 
