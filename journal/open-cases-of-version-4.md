@@ -20,4 +20,4 @@ Independent testers (models) reported these.
 | On a disk, `protect` of 4 GiB at 10 Gbit/s took 8.5 to 9.4 s against 6.1 s on 6960906. On tmpfs it is now faster, and the restore 5 to 9% slower | The disk's rate varies, and the earlier difference is not explained |
 | A small protect with a retention, or with a site already down, can still wait 12 s when its leaders' site fails | By reading. Not fixed |
 | The model does not see the copies that `unprotect` has released, and seed 4 of its project links raises a false alarm | Gaps of the test |
-| `audit PROJECT:DIRECTORY` omits the key reads that concern only a duplicate file which has left that directory | By reading. The audits of the file, the project and the collection have them |
+| `audit PROJECT:PATH` omits the key reads that concern only a duplicate file which has left the project | Run. `audit COLLECTION:PATH` and `audit PROJECT` have them |

@@ -13,9 +13,10 @@
 **Fix.** It also takes the current versions.
 
 Once both the original and its copy were gone, the records were still omitted. The filter now reads the traces, which name the stripes of
-each deleted copy. A project's audit may not read those, so for a path that it no longer has, it keeps every seed of the collection.
+each deleted copy.
 
-**Limit.** The audit of a project's directory that still has items omits the seeds that opened only a duplicate which has left it.
-The audits of that file, of the whole project and of the collection have them.
+**Limit.** The traces have paths that a project never had, so its audit omits the seeds that opened only a duplicate which has left it.
+The audits of the whole project and of the collection's path have them. Keeping every seed for such a path was tried, and named
+users who never had the file's key (`TestSharing/readers`).
 
 **Test.** `TestAuditFollowsASeedToTheOtherPathsOfItsBlobs`.

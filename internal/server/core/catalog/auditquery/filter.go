@@ -160,14 +160,9 @@ func (f *auditFilter) loadHashes(ctx context.Context, name string) error {
 		return nil
 	}
 	err := listing.ScanPages(ctx, f.Request, name, &pb.Consistency{Linearizable: true}, listQuery, addPage)
-	switch {
-	case err != nil && errcode.Get(err) != errcode.NotFound:
-	case f.resolved.Project == nil:
-		err = f.loadDeletedPaths() // After the listing, so that one of the two has a copy that is deleted meanwhile.
-	case pathCount == 0:
-		// Nothing records the content of a former item, and the traces have paths that the project never had.
-		f.hasOmittedPaths = true
-		return nil
+	// The traces have paths that a project never had. They follow the listing, which misses a copy that is deleted meanwhile.
+	if f.resolved.Project == nil && (err == nil || errcode.Get(err) == errcode.NotFound) {
+		err = f.loadDeletedPaths()
 	}
 	// Corrupt means that the project has changed during the listing.
 	f.hasOmittedPaths = errors.Is(err, errTooManyPaths) || errcode.Get(err) == errcode.Corrupt

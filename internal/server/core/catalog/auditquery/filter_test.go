@@ -103,11 +103,9 @@ func TestAuditFollowsASeedToTheOtherPathsOfItsBlobs(t *testing.T) {
 	f.SaveBlobs(other)
 	f.LinkCopy(renamed)
 	f.LinkCopy(deleted)
-	f.ShareFiles("study", "data/old", "data/directory/deleted")
+	f.ShareFiles("study", "data/old")
 	f.DeleteFile(id, "old")
 	require.Equal(t, []uint64{stripeID}, f.GetPackSeeds(catalogtest.Bob, "study", stripeID))
-	_, err := f.ConnectClients(catalogtest.Alice).RemoveItems(f.Ctx, f.NewProjectRequest("study", "data/directory/deleted"))
-	require.NoError(t, err)
 	f.DeleteFile(id, "directory/deleted")
 	for _, action := range []pb.CopyAction{pb.CopyAction_COPY_ACTION_RELEASE, pb.CopyAction_COPY_ACTION_DELETE} {
 		update := &pb.UpdateCopiesCommand{Action: action, Files: []*pb.FileVersion{deleted}, RetentionPeriodNs: 1}
@@ -122,9 +120,8 @@ func TestAuditFollowsASeedToTheOtherPathsOfItsBlobs(t *testing.T) {
 		{"data", "old"}: {"[data/old]"}, {"data", "new"}: {"[data/new]"}, {"data", "other"}: nil,
 		{"data", "duplicate"}: {"[data/duplicate]"}, {"data", "absent"}: nil,
 		{"data", "directory/deleted"}: {"[data/directory/deleted]"}, {"data", "directory"}: {"[data/directory/deleted]"},
-		{"study", "data/directory/deleted"}: {"[data]"},
 		// A manager of the project must not learn a path that it lacks.
-		{"study", "data"}: {"[data/old]"}, {"study", "data/new"}: nil,
+		{"study", "data"}: {"[data/old]"}, {"study", "data/new"}: nil, {"study", "data/directory/deleted"}: nil,
 	} {
 		pages, err := f.ConnectClients(catalogtest.Alice).ReadAudit(f.Ctx, &pb.ReadAuditRequest{
 			Name: target[0], Path: []byte(target[1]),
