@@ -61,9 +61,11 @@ done <<'END'
 END
 while read -r page expected_text; do
   time_page "guest $page" "$guest${page%/top}" "$expected_text"
-done <<'END'
+done <<END
 /top lab
 /files/lab/flat/ 0000000
 /files/lab/runs/ 0000
 /all 0000000
+/all?page=$((${FILE_COUNT:-1000000} / 10000)) flat
+/all?page=$((${FILE_COUNT:-1000000} / 5000 + 1)) last.csv
 END

@@ -124,6 +124,9 @@ type ListOptions struct {
 	Prefilter Prefilter
 	// StartAfter omits the entries up to and including this path.
 	StartAfter string
+	// SkipFileCount omits the entries up to and including this many regular files, without transferring them. It is for a
+	// recursive listing of a project, and needs federation version 4.
+	SkipFileCount uint64
 	// KeyOrder orders the entries, and applies StartAfter, by Entry.GetKey, as S3 does.
 	KeyOrder bool
 	// Linearizable makes the listing reflect every change that was committed before the call.
@@ -161,7 +164,7 @@ func (c *Client) List(ctx context.Context, target Target, options ListOptions) i
 
 func (c *Client) listInKeyOrder(ctx context.Context, target Target, options ListOptions) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		startAfter, consistency := []byte(options.StartAfter), c.positions.getConsistency()
+		startAfter, skipFileCount, consistency := []byte(options.StartAfter), options.SkipFileCount, c.positions.getConsistency()
 		isSnapshot := !options.At.IsZero() || options.SnapshotID != 0
 		consistency.Linearizable = options.Linearizable || isSnapshot
 		pin := &fetch.VersionPin{Name: target.getTaggedName(), GetName: func(ctx context.Context) (*pb.NameInfo, error) {
@@ -176,7 +179,7 @@ func (c *Client) listInKeyOrder(ctx context.Context, target Target, options List
 				Name: target.getTaggedName(), Path: []byte(target.Path), Consistency: consistency, Version: pin.Version,
 				Recursive: options.Recursive, IncludeVersions: options.Versions, StartAfter: startAfter,
 				AtNs: toNanos(options.At), SnapshotId: toSnapshotID(options.SnapshotID), RequiredRegion: options.requiredRegion,
-				IncludeLinkTargets: options.includesLinkTargets, Prefilter: options.Prefilter.toMessage(),
+				IncludeLinkTargets: options.includesLinkTargets, Prefilter: options.Prefilter.toMessage(), SkipFileCount: skipFileCount,
 			})
 		}
 		visit := func(page *pb.ListPage) error {
@@ -204,7 +207,7 @@ func (c *Client) listInKeyOrder(ctx context.Context, target Target, options List
 				}
 			}
 			if len(page.GetResumeAfter()) > 0 {
-				startAfter = page.GetResumeAfter()
+				startAfter, skipFileCount = page.GetResumeAfter(), page.GetSkipFileCount()
 			}
 			return nil
 		}

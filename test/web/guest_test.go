@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -40,6 +41,15 @@ func (g guestLink) getPath(t *testing.T, path string, headers ...string) reply {
 	return sendRequest(t, g.http, request)
 }
 
+// runWget downloads recursively, with a filter that keeps the request count low.
+func (g guestLink) runWget(t *testing.T, filterOption, filterPattern string) (outputDirectory string) {
+	outputDirectory = t.TempDir()
+	output, err := exec.Command(findProgram(t, "wget"), "--no-config", "--no-proxy", "-q", "-r", "-nH", "--cut-dirs=3", "--ca-certificate", g.CAFile,
+		filterOption, filterPattern, "-P", outputDirectory, g.URL).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return outputDirectory
+}
+
 func TestGuestReadsOneTagAndLearnsNoOtherName(t *testing.T) {
 	t.Parallel()
 	files := map[string][]byte{
@@ -68,10 +78,7 @@ func TestGuestReadsOneTagAndLearnsNoOtherName(t *testing.T) {
 	require.Equal(t, 20, strings.Count(string(guest.getPath(t, "/files/data/many/?after=data%2Fmany%2F499").body), "<tr><td>"))
 
 	t.Run("wget", func(t *testing.T) {
-		outputDirectory := t.TempDir()
-		output, err := exec.Command(findProgram(t, "wget"), "--no-config", "--no-proxy", "-q", "-r", "-nH", "--cut-dirs=3", "--ca-certificate", guest.CAFile,
-			"--reject-regex", "many/[0-4]", "-P", outputDirectory, guest.URL).CombinedOutput()
-		require.NoError(t, err, "%s", output)
+		outputDirectory := guest.runWget(t, "--reject-regex", "many/[0-4]")
 		for _, path := range []string{"1/2/3/4/5/6/7/deep", "<b>?#% ü.txt", "index.html", "large", "many/519"} {
 			actual, err := os.ReadFile(filepath.Join(outputDirectory, "data", path))
 			require.NoError(t, err)
@@ -108,4 +115,34 @@ func TestGuestReadsOneTagAndLearnsNoOtherName(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+func TestWgetReachesEveryPageOfAllFiles(t *testing.T) {
+	t.Parallel()
+	// A chain of pages would put the files of the fifth beyond wget's depth, and so are these directories.
+	const fileCount, directory = 4*5000 + 1, "1/2/3/4/5/6/"
+	files, expectedPaths := map[string][]byte{}, []string(nil)
+	for i := range fileCount {
+		files[fmt.Sprintf("%s%05d", directory, i)] = nil
+		expectedPaths = append(expectedPaths, fmt.Sprintf("data/%s%05d", directory, i))
+	}
+	f := startFederation(t, 3, files)
+	f.RunAsUser(t, ownerSite, "project", "tag", "study", "v1", "--allow-unprotected")
+	guest := createGuest(t, f, ownerSite, "v1")
+
+	var actualPaths []string
+	for pageNumber := 1; pageNumber <= 5; pageNumber++ {
+		body := guest.getPath(t, fmt.Sprint("/all?page=", pageNumber)).body
+		for _, match := range regexp.MustCompile(`/files/(data/[^"]*)"`).FindAllSubmatch(body, -1) {
+			actualPaths = append(actualPaths, string(match[1]))
+		}
+	}
+	require.True(t, slices.Equal(expectedPaths, actualPaths), "the pages link %d files, expected %d", len(actualPaths), fileCount)
+	for _, pageNumber := range []string{"0", "6", "-1", "x", "18446744073709551616"} {
+		require.Equal(t, http.StatusNotFound, guest.getPath(t, "/all?page="+pageNumber).status, pageNumber)
+	}
+	outputDirectory := guest.runWget(t, "--accept-regex", "/all|(4999|9999|[05]000)$")
+	for _, index := range []int{0, 4999, 5000, 19_999, 20_000} {
+		require.FileExists(t, filepath.Join(outputDirectory, expectedPaths[index]))
+	}
 }

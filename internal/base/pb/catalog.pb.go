@@ -940,8 +940,11 @@ type ListRequest struct {
 	Prefilter *ListPrefilter `protobuf:"bytes,80,opt,name=prefilter,proto3" json:"prefilter,omitempty"`
 	// The core may list only how the tree differs from this snapshot, and then sets ListPage.has_changes.
 	BaselineSnapshotId *uint64 `protobuf:"varint,81,opt,name=baseline_snapshot_id,json=baselineSnapshotId,proto3,oneof" json:"baseline_snapshot_id,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Omits the entries after start_after up to and including this many regular files. For a recursive listing of a
+	// project. A page may then have no entry. 6960906 ignores it.
+	SkipFileCount uint64 `protobuf:"varint,82,opt,name=skip_file_count,json=skipFileCount,proto3" json:"skip_file_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
@@ -1086,6 +1089,13 @@ func (x *ListRequest) GetBaselineSnapshotId() uint64 {
 	return 0
 }
 
+func (x *ListRequest) GetSkipFileCount() uint64 {
+	if x != nil {
+		return x.SkipFileCount
+	}
+	return 0
+}
+
 // ListPrefilter has the conditions of client.Prefilter.
 type ListPrefilter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1221,9 +1231,11 @@ func (x *RegionCheck) GetFailure() *Failure {
 type ListPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The entries have only a path and a change.
-	HasChanges  bool     `protobuf:"varint,80,opt,name=has_changes,json=hasChanges,proto3" json:"has_changes,omitempty"`
-	Entries     []*Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	StalenessNs int64    `protobuf:"varint,2,opt,name=staleness_ns,json=stalenessNs,proto3" json:"staleness_ns,omitempty"`
+	HasChanges bool `protobuf:"varint,80,opt,name=has_changes,json=hasChanges,proto3" json:"has_changes,omitempty"`
+	// The skip_file_count that resumes the listing after this page.
+	SkipFileCount uint64   `protobuf:"varint,82,opt,name=skip_file_count,json=skipFileCount,proto3" json:"skip_file_count,omitempty"`
+	Entries       []*Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	StalenessNs   int64    `protobuf:"varint,2,opt,name=staleness_ns,json=stalenessNs,proto3" json:"staleness_ns,omitempty"`
 	// The start_after that resumes the listing after this page.
 	ResumeAfter []byte `protobuf:"bytes,3,opt,name=resume_after,json=resumeAfter,proto3" json:"resume_after,omitempty"`
 	// Earlier releases omit it.
@@ -1269,6 +1281,13 @@ func (x *ListPage) GetHasChanges() bool {
 		return x.HasChanges
 	}
 	return false
+}
+
+func (x *ListPage) GetSkipFileCount() uint64 {
+	if x != nil {
+		return x.SkipFileCount
+	}
+	return 0
 }
 
 func (x *ListPage) GetEntries() []*Entry {
@@ -2445,7 +2464,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\fitem_version\x18\x02 \x01(\x04R\vitemVersion\x12$\n" +
 	"\vsnapshot_id\x182 \x01(\x04H\x00R\n" +
 	"snapshotId\x88\x01\x01B\x0e\n" +
-	"\f_snapshot_id\"\xd3\x05\n" +
+	"\f_snapshot_id\"\xfb\x05\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12:\n" +
@@ -2464,7 +2483,8 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x1ainclude_parent_directories\x18< \x01(\bR\x18includeParentDirectories\x125\n" +
 	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\x128\n" +
 	"\tprefilter\x18P \x01(\v2\x1a.fedstore.v1.ListPrefilterR\tprefilter\x125\n" +
-	"\x14baseline_snapshot_id\x18Q \x01(\x04H\x01R\x12baselineSnapshotId\x88\x01\x01B\x0e\n" +
+	"\x14baseline_snapshot_id\x18Q \x01(\x04H\x01R\x12baselineSnapshotId\x88\x01\x01\x12&\n" +
+	"\x0fskip_file_count\x18R \x01(\x04R\rskipFileCountB\x0e\n" +
 	"\f_snapshot_idB\x17\n" +
 	"\x15_baseline_snapshot_id\"\xb8\x01\n" +
 	"\rListPrefilter\x12\x1b\n" +
@@ -2477,10 +2497,11 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\r_min_mtime_ns\"b\n" +
 	"\vRegionCheck\x12#\n" +
 	"\rinner_regions\x18\x01 \x03(\tR\finnerRegions\x12.\n" +
-	"\afailure\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\afailure\"\x93\x02\n" +
+	"\afailure\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\afailure\"\xbb\x02\n" +
 	"\bListPage\x12\x1f\n" +
 	"\vhas_changes\x18P \x01(\bR\n" +
-	"hasChanges\x12,\n" +
+	"hasChanges\x12&\n" +
+	"\x0fskip_file_count\x18R \x01(\x04R\rskipFileCount\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.fedstore.v1.EntryR\aentries\x12!\n" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x12!\n" +
 	"\fresume_after\x18\x03 \x01(\fR\vresumeAfter\x12;\n" +

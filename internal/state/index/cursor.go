@@ -122,9 +122,11 @@ func (c *EntryCursor) GetValue() []byte { return c.iterator.Value() }
 // IsParent reports whether the entry that Seek found is of type PARENT_DIRECTORY.
 func (c *EntryCursor) IsParent() bool { return isParent(c.iterator.Value()) }
 
-// isParent is false for a malformed value, so that its reader reports it.
-func isParent(value []byte) bool {
-	return len(value) > sizeOffset && getType(value) == pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY
+func isParent(value []byte) bool { return hasType(value, pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY) }
+
+// hasType is false for a malformed value, so that its reader reports it.
+func hasType(value []byte, entryType pb.EntryType) bool {
+	return len(value) > sizeOffset && getType(value) == entryType
 }
 
 // FindHash returns the current hash of path, or nil. It is valid until the cursor moves.
@@ -187,6 +189,9 @@ func (c *ItemCursor) GetFile() (*pb.FileVersion, error) {
 
 // IsParent reports whether the item that Seek found is of type PARENT_DIRECTORY.
 func (c *ItemCursor) IsParent() bool { return isParent(c.value) }
+
+// IsRegularFile reports whether the item that Seek found is of type FILE.
+func (c *ItemCursor) IsRegularFile() bool { return hasType(c.value, pb.EntryType_ENTRY_TYPE_FILE) }
 
 // GetVersion returns the project version that published the item that Seek found.
 func (c *ItemCursor) GetVersion() uint64 { return c.version }

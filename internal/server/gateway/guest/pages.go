@@ -5,11 +5,13 @@ import (
 	"cmp"
 	_ "embed"
 	"errors"
+	"fmt"
 	"html/template"
 	"io"
 	"net/http"
 	"net/url"
 	"path"
+	"strconv"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -22,7 +24,9 @@ import (
 )
 
 const (
+	// pageEntryCount is for a directory, and pageFileCount for the regular files in the list of all files.
 	pageEntryCount = 500
+	pageFileCount  = 5000
 	// streamBufferSize is what a reply has before its header is sent, so that an early failure gets a status.
 	streamBufferSize = 256 << 10
 	// streamWriteTimeout is how long a client may take for one buffer.
@@ -46,6 +50,8 @@ type page struct {
 	IsLandingPage bool
 	// ArchiveURL is empty for the list of all files, and NextURL on the last page.
 	ArchiveURL, NextURL string
+	// PageNumbers has the other pages of the list of all files, on its first page.
+	PageNumbers []uint64
 }
 
 // row is the data of the template "row". URL is empty for an entry that cannot be read.
@@ -115,20 +121,39 @@ func (c *call) sendArchive(directory string) error {
 	return nil
 }
 
-// sendAllFiles links every file from one page, because `wget -r` follows only five levels of links, and would omit a
-// deeper file without a message.
+// sendAllFiles sends one page of the recursive listing. The first page links every other one, because `wget -r` follows
+// only five levels of links, and would omit a deeper file without a message. The last page runs to the end of the listing.
 func (c *call) sendAllFiles() error {
-	data := page{GuestSession: c.session, BasePath: c.basePath, Heading: "All files"}
+	pageCount := max((c.session.Tag.GetFileCount()+pageFileCount-1)/pageFileCount, 1)
+	pageNumber, err := strconv.ParseUint(cmp.Or(c.request.URL.Query().Get("page"), "1"), 10, 64)
+	if err != nil || pageNumber < 1 || pageNumber > pageCount {
+		return errcode.New(errcode.NotFound, "page is not a number from 1 to %d", pageCount)
+	}
+	data := page{GuestSession: c.session, BasePath: c.basePath, Heading: fmt.Sprintf("All files, page %d of %d", pageNumber, pageCount)}
+	if pageNumber < pageCount {
+		data.NextURL = fmt.Sprint("?page=", pageNumber+1)
+	}
+	for number := uint64(2); pageNumber == 1 && number <= pageCount; number++ {
+		data.PageNumbers = append(data.PageNumbers, number)
+	}
+	options := client.ListOptions{Recursive: true, Linearizable: true, SkipFileCount: (pageNumber - 1) * pageFileCount}
 	return c.sendStream(htmlType, func(output io.Writer) error {
 		if err := templates.ExecuteTemplate(output, "top", data); err != nil {
 			return err
 		}
-		for entry, err := range c.guest.List(c.request.Context(), c.getTarget(""), client.ListOptions{Recursive: true, Linearizable: true}) {
+		fileCount := 0
+		for entry, err := range c.guest.List(c.request.Context(), c.getTarget(""), options) {
 			if err == nil {
 				err = c.writeRow(output, entry, entry.Path)
 			}
 			if err != nil {
 				return err
+			}
+			if entry.Type == client.TypeFile {
+				fileCount++
+			}
+			if fileCount == pageFileCount && pageNumber < pageCount {
+				break
 			}
 		}
 		return templates.ExecuteTemplate(output, "bottom", data)

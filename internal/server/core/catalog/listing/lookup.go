@@ -159,6 +159,7 @@ func listEntries(ctx context.Context, r *view.Request, message *pb.ListRequest, 
 	listQuery.Version, listQuery.AtNanos, listQuery.SnapshotID = message.Version, message.AtNs, message.SnapshotId
 	if message.Recursive {
 		listQuery.prefilter, listQuery.baselineID = newPrefilter(message.Prefilter), message.BaselineSnapshotId
+		listQuery.skipFileCount = message.SkipFileCount
 	}
 	markChainLinks := newChainLinkMarker(ctx, r, message.Path)
 	return ScanPages(ctx, r, message.Name, message.Consistency, listQuery, func(resolved *view.Resolution, groups []raftgroup.ID, result *Page) error {
@@ -176,10 +177,10 @@ func listEntries(ctx context.Context, r *view.Request, message *pb.ListRequest, 
 		if err != nil {
 			return err
 		}
-		message.StartAfter, message.Version = result.ResumeAfter, listQuery.Version
+		message.StartAfter, message.Version, message.SkipFileCount = result.ResumeAfter, listQuery.Version, listQuery.skipFileCount
 		return send(&pb.ListPage{
 			Entries: result.Entries, StalenessNs: r.GetStalenessNanos(groups), ResumeAfter: result.ResumeAfter,
-			Version: listQuery.Version, RegionCheck: regionCheck, HasChanges: listQuery.baselineID != nil,
+			Version: listQuery.Version, RegionCheck: regionCheck, HasChanges: listQuery.baselineID != nil, SkipFileCount: listQuery.skipFileCount,
 		})
 	})
 }

@@ -48,6 +48,8 @@ type Query struct {
 	// prefilter and baselineID are those of pb.ListRequest.
 	prefilter  *prefilter
 	baselineID *uint64
+	// skipFileCount is what remains of pb.ListRequest.skip_file_count.
+	skipFileCount uint64
 	// MaxPathCount is maxPagePathCount if it is 0.
 	MaxPathCount int
 	// Version is that of the earlier pages, and nil before the first.
@@ -157,14 +159,17 @@ func (p *Page) appendRun(resolved *view.Resolution, collection *pb.Collection, j
 				return true, nil
 			}
 		}
-		previousCount := len(p.Entries)
-		if !query.prefilter.omitsPath(rootPath, path) {
+		previousCount, isSkipped := len(p.Entries), query.skipFileCount > 0
+		if isSkipped && join.items.IsRegularFile() {
+			query.skipFileCount--
+		}
+		if !isSkipped && !query.prefilter.omitsPath(rootPath, path) {
 			if p.Entries, err = join.appendEntries(p.Entries); err != nil {
 				return false, err
 			}
 		}
 		added := p.Entries[previousCount:]
-		if query.prefilter.omitsEntries(added) {
+		if isSkipped || query.prefilter.omitsEntries(added) {
 			p.Entries = p.Entries[:previousCount]
 			if len(path) > 0 && p.omitPath(func() []byte { return bytes.Clone(resolved.ToNamePath(collection, path)) }) {
 				break
@@ -245,6 +250,9 @@ func (q *Query) pinVersion(resolved *view.Resolution) error {
 func (q *Query) pinSource(r *view.Request, resolved *view.Resolution) error {
 	if resolved.Project != nil && q.SelectsSnapshot() {
 		return newProjectTimeError(r.Core, resolved.Project)
+	}
+	if resolved.Project == nil && q.skipFileCount > 0 {
+		return errcode.New(errcode.Invalid, "skip_file_count is %d, but %q is not a project", q.skipFileCount, resolved.Name)
 	}
 	if q.SelectsSnapshot() || q.IncludeVersions || q.isForProtect {
 		if err := resolved.RequireSnapshots(); err != nil {

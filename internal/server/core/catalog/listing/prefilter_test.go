@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/dev/catalogtest"
@@ -37,4 +39,24 @@ func TestPrefilterOmitsPathsAcrossPages(t *testing.T) {
 	f.RequireListing(catalogtest.Bob, &pb.ListRequest{Name: "study", Recursive: true, Prefilter: conditions}, "data/a.BAM=1")
 	_, err := f.ListEntries(catalogtest.Alice, &pb.ListRequest{Name: "data", Path: []byte("absent"), Recursive: true, Prefilter: conditions})
 	catalogtest.RequireCode(t, errcode.NotFound, err)
+
+	t.Run("skip_file_count", func(t *testing.T) {
+		link := catalogtest.NewFile(id, "c", 4)
+		link.Type = pb.EntryType_ENTRY_TYPE_SYMLINK
+		f.PublishFiles(link)
+		f.ShareFiles("all", "data")
+		for skipFileCount, expected := range map[int][]string{len(files) - 1: {"data/c=4", "data/É/z.bam=9"}, len(files): nil, len(files) + 1: nil} {
+			f.RequireListing(catalogtest.Bob, &pb.ListRequest{Name: "all", Recursive: true, SkipFileCount: uint64(skipFileCount)}, expected...)
+		}
+		request := &pb.ListRequest{Name: "all", Recursive: true, SkipFileCount: uint64(len(files) - 1)}
+		stream, err := f.ConnectClients(catalogtest.Bob).List(f.Ctx, request)
+		require.NoError(t, err)
+		page, err := stream.Recv()
+		require.NoError(t, err)
+		require.Empty(t, page.Entries)
+		request.StartAfter, request.SkipFileCount = page.ResumeAfter, page.SkipFileCount
+		f.RequireListing(catalogtest.Bob, request, "data/c=4", "data/É/z.bam=9")
+		_, err = f.ListEntries(catalogtest.Alice, &pb.ListRequest{Name: "data", Recursive: true, SkipFileCount: 1})
+		catalogtest.RequireCode(t, errcode.Invalid, err)
+	})
 }
