@@ -43,7 +43,9 @@ time_command agent list
 time_command verify lab: --sample 1
 time_command verify lab:
 time_command archive lab:runs
-mv data/lab/runs originals
+list_checksums() { (cd "$1" && find runs -type f -exec md5sum {} + | sort); }
+list_checksums data/lab >checksums
+rm -r data/lab/runs
 time_command protect lab:
 time_command du lab:
 time_command ls -r lab:
@@ -56,5 +58,5 @@ time_command project create study
 time_command project add study lab:runs
 time_command project delete study
 time_command fetch lab:runs copy
-diff -r originals copy/runs
+list_checksums copy | cmp - checksums
 time_command unprotect lab:runs --archived

@@ -25,7 +25,9 @@ type Cursor struct {
 	file *pb.FileVersion
 	// isInIndex is set if the index has an entry at that path, perhaps of another type.
 	isInIndex bool
-	err       error
+	// isReusable is set if Seek has found file only in the archive, until GetFile passes it to a caller that may change it.
+	isReusable bool
+	err        error
 }
 
 // NewCursor returns an unpositioned cursor, which the caller must close. A nil durability leaves the archive out.
@@ -62,9 +64,17 @@ func (c *Cursor) Close() error {
 	return err
 }
 
+// isAtArchivedPath spares a join, which asks for each path twice, a second resolution. That would seek backwards.
+func (c *Cursor) isAtArchivedPath(path []byte) bool {
+	return c.isReusable && bytes.Equal(c.file.Path, path)
+}
+
 // Seek implements names.PathCursor.
 func (c *Cursor) Seek(target []byte) ([]byte, bool) {
-	c.file, c.isInIndex = nil, true
+	if c.isAtArchivedPath(target) {
+		return c.file.Path, true
+	}
+	c.file, c.isInIndex, c.isReusable = nil, true, false
 	if c.records == nil {
 		return c.entries.Seek(target)
 	}
@@ -81,7 +91,7 @@ func (c *Cursor) Seek(target []byte) ([]byte, bool) {
 		}
 		path := limit[:len(recorded):len(recorded)]
 		if c.file, c.err = c.resolver.resolvePath(path); c.file != nil && c.err == nil {
-			c.isInIndex = false
+			c.isInIndex, c.isReusable = false, true
 			return path, true
 		}
 		target = limit
@@ -100,6 +110,7 @@ func (c *Cursor) GetFile() (*pb.FileVersion, error) {
 	if c.file == nil {
 		return c.entries.GetFile()
 	}
+	c.isReusable = false
 	return c.file, nil
 }
 
@@ -121,12 +132,15 @@ func (c *Cursor) IsParent() bool {
 
 // FindHash returns the hash of path, or nil. It is valid until the cursor moves.
 func (c *Cursor) FindHash(path []byte) ([]byte, error) {
+	if c.isAtArchivedPath(path) {
+		return c.file.Hash, nil
+	}
 	findHash := c.entries.FindHash
 	if c.records != nil {
 		findHash = c.entries.FindHashAmongDeleted
 	}
 	hash, err := findHash(path)
-	c.file, c.isInIndex = nil, hash != nil
+	c.file, c.isInIndex, c.isReusable = nil, hash != nil, false
 	switch {
 	case c.records == nil || err != nil:
 	case hash != nil:

@@ -155,7 +155,17 @@ func TestCursorEqualsTheReference(t *testing.T) {
 		cursor, err := NewCursor([]kv.Reader{shard, limitedReader{shard}}[seed%2], durability, collection)
 		require.NoError(t, err)
 		for entryPath := range names.WalkSubtree(cursor, nil, nil) {
+			entryPath = bytes.Clone(entryPath)
+			if random.IntN(2) == 0 { // A join asks for its path again.
+				hash, err := cursor.FindHash(entryPath)
+				require.NoError(t, err)
+				require.NotNil(t, hash)
+			}
 			actual[string(entryPath)] = describeEntry(t, cursor)
+			file, _ := cursor.GetFile()
+			file.MtimeNs = -1
+			repeatedPath, _ := cursor.Seek(entryPath)
+			require.Equal(t, []string{string(entryPath), actual[string(entryPath)]}, []string{string(repeatedPath), describeEntry(t, cursor)})
 		}
 		require.Equal(t, expected, actual, "seed %d: index %v, archives %v", seed, indexed, archives)
 

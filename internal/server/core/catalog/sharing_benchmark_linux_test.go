@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -13,9 +14,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
-	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/dev/catalogtest"
-	"github.com/fedstore/fedstore/internal/state/access/sharing"
 )
 
 // proposeForEach commits, as alice, the commands that getCommands returns for each index below count.
@@ -35,67 +34,89 @@ func proposeForEach(b *testing.B, f *catalogtest.Fixture, count int, getCommands
 	require.NoError(b, proposals.Wait())
 }
 
+func getCPUNanos(b *testing.B) int64 {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return usage.Utime.Nano() + usage.Stime.Nano()
+}
+
 // measureCalls also reports the process's CPU time for each call, which other load on the machine changes little.
 // prepareCall, which may be nil, is not measured.
 func measureCalls(b *testing.B, prepareCall, runCall func()) {
-	getCPUNanos := func() int64 {
-		var usage syscall.Rusage
-		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-		return usage.Utime.Nano() + usage.Stime.Nano()
-	}
 	runtime.GC()
-	cpuNanos := -getCPUNanos()
+	cpuNanos := -getCPUNanos(b)
 	for b.Loop() {
 		if prepareCall != nil {
 			b.StopTimer()
-			cpuNanos += getCPUNanos()
+			cpuNanos += getCPUNanos(b)
 			prepareCall()
-			cpuNanos -= getCPUNanos()
+			cpuNanos -= getCPUNanos(b)
 			b.StartTimer()
 		}
 		runCall()
 	}
-	b.ReportMetric(float64(cpuNanos+getCPUNanos())/float64(b.N), "cpu-ns/op")
+	b.ReportMetric(float64(cpuNanos+getCPUNanos(b))/float64(b.N), "cpu-ns/op")
 }
 
 func newGrantCommand(grantee string) *pb.SharingCommand {
 	return &pb.SharingCommand{Command: &pb.SharingCommand_AddGrant{AddGrant: &pb.Grant{User: grantee}}}
 }
 
-// BenchmarkGroupAuthorization compares a direct grant in a federation without groups with a grant to grantedCount of
-// 10,000 groups, of which the reader is in 100. "Uncached" is the extra work of the first call after an access entry.
+// newGrantFixture shares the result with bob as "study": directly if grantedCount is 0, and otherwise through that many
+// of 10,000 groups, of which he is in 100.
+func newGrantFixture(b *testing.B, grantedCount int) (*catalogtest.Fixture, *pb.FileVersion) {
+	f := catalogtest.NewFixture(b)
+	file := catalogtest.NewFile(f.RegisterCollection("data"), "a", 1)
+	f.PublishFiles(file)
+	f.ShareFiles("study", "data")
+	if grantedCount == 0 {
+		return f, file
+	}
+	_, err := f.ConnectClients(catalogtest.Alice).RevokeGrant(f.Ctx, f.NewProjectRequest("study"))
+	require.NoError(b, err)
+	proposeForEach(b, f, 10_000, func(index int) (string, []*pb.SharingCommand) {
+		commands := []*pb.SharingCommand{{Command: &pb.SharingCommand_CreateGroup{CreateGroup: &pb.Empty{}}}}
+		if index%100 == 0 {
+			commands = append(commands, newGrantCommand(catalogtest.Bob.GetAddress()))
+		}
+		return fmt.Sprint("group:g", index), commands
+	})
+	proposeForEach(b, f, grantedCount, func(index int) (string, []*pb.SharingCommand) {
+		return "study", []*pb.SharingCommand{newGrantCommand(fmt.Sprint("group:g", index))}
+	})
+	return f, file
+}
+
+// BenchmarkGroupAuthorization reports the median CPU time of an authorization with a direct grant, and its ratio for
+// grants to groups. The fixtures take turns in a random order, because the CPU time of one call drifts by more than the
+// difference. "Uncached" commits an access entry before each call, which makes the core look the role up again.
 func BenchmarkGroupAuthorization(b *testing.B) {
-	for _, grantedCount := range []int{0, 1, 10} {
-		b.Run(fmt.Sprint("GrantedGroups=", grantedCount), func(b *testing.B) {
-			f, bob := catalogtest.NewFixture(b), catalogtest.Bob
-			file := catalogtest.NewFile(f.RegisterCollection("data"), "a", 1)
-			f.PublishFiles(file)
-			f.ShareFiles("study", "data")
-			if grantedCount > 0 {
-				_, err := f.ConnectClients(catalogtest.Alice).RevokeGrant(f.Ctx, f.NewProjectRequest("study"))
-				require.NoError(b, err)
-				proposeForEach(b, f, 10_000, func(index int) (string, []*pb.SharingCommand) {
-					commands := []*pb.SharingCommand{{Command: &pb.SharingCommand_CreateGroup{CreateGroup: &pb.Empty{}}}}
-					if index%100 == 0 {
-						commands = append(commands, newGrantCommand(bob.GetAddress()))
+	grantedCounts := []int{0, 1, 10}
+	fixtures, files := make([]*catalogtest.Fixture, len(grantedCounts)), make([]*pb.FileVersion, len(grantedCounts))
+	for i, grantedCount := range grantedCounts {
+		fixtures[i], files[i] = newGrantFixture(b, grantedCount)
+	}
+	createProject := func(int) (string, []*pb.SharingCommand) {
+		return fmt.Sprint("project", rand.Uint64()), []*pb.SharingCommand{{Command: &pb.SharingCommand_CreateProject{CreateProject: &pb.Empty{}}}}
+	}
+	for _, name := range []string{"Cached", "Uncached"} {
+		b.Run(name, func(b *testing.B) {
+			samples := make([][]int64, len(fixtures))
+			for b.Loop() {
+				for _, i := range rand.Perm(len(fixtures)) {
+					if name == "Uncached" {
+						proposeForEach(b, fixtures[i], 1, createProject)
 					}
-					return fmt.Sprint("group:g", index), commands
-				})
-				proposeForEach(b, f, grantedCount, func(index int) (string, []*pb.SharingCommand) {
-					return "study", []*pb.SharingCommand{newGrantCommand(fmt.Sprint("group:g", index))}
-				})
+					startNanos := getCPUNanos(b)
+					require.Zero(b, fixtures[i].GetFileCode(catalogtest.Bob, "study", catalogtest.Origin, files[i], 0))
+					samples[i] = append(samples[i], getCPUNanos(b)-startNanos)
+				}
 			}
-			b.Run("Authorize", func(b *testing.B) {
-				measureCalls(b, nil, func() { require.Zero(b, f.GetFileCode(bob, "study", catalogtest.Origin, file, 0)) })
-			})
-			b.Run("Uncached", func(b *testing.B) {
-				measureCalls(b, nil, func() {
-					state := f.Core.Replica.OpenView(raftgroup.Access)
-					_, err := sharing.GetAccess(state, bob.GetAddress(), "study")
-					state.Close()
-					require.NoError(b, err)
-				})
-			})
+			getMedian := func(i int) float64 { return float64(slices.Sorted(slices.Values(samples[i]))[b.N/2]) }
+			b.ReportMetric(getMedian(0), "direct-cpu-ns")
+			for i := 1; i < len(fixtures); i++ {
+				b.ReportMetric(getMedian(i)/getMedian(0), fmt.Sprintf("ratio-%d-groups", grantedCounts[i]))
+			}
 		})
 	}
 }
