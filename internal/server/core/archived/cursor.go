@@ -41,7 +41,7 @@ func NewCursor(shard, durability kv.Reader, collection *pb.Collection) (_ *Curso
 	}
 	if c.records, err = contentstate.NewArchiveCursor(durability, collection.Id); err == nil {
 		if _, hasRecord := c.records.Seek(nil); hasRecord {
-			c.resolver, err = newResolver(shard, durability, collection)
+			c.resolver, err = newResolver(shard, c.records, collection)
 		} else {
 			c.records, err = nil, c.records.Close()
 		}

@@ -2,7 +2,6 @@ package archived
 
 import (
 	"bytes"
-	"errors"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -11,8 +10,8 @@ import (
 	"github.com/fedstore/fedstore/internal/state/index"
 )
 
-// resolver decides which archive records the tree shows. It has its own cursors, because it looks above and
-// beneath a path.
+// resolver decides which archive records the tree shows. It looks above and beneath a path, so it has its own cursor of
+// the index. It moves its caller's cursor of the records.
 type resolver struct {
 	collectionID uint64
 	entries      *index.EntryCursor
@@ -22,8 +21,8 @@ type resolver struct {
 	openDirectory []byte
 }
 
-func newResolver(shard, durability kv.Reader, collection *pb.Collection) (_ *resolver, err error) {
-	r := &resolver{collectionID: collection.Id}
+func newResolver(shard kv.Reader, records *contentstate.ArchiveCursor, collection *pb.Collection) (_ *resolver, err error) {
+	r := &resolver{collectionID: collection.Id, records: records}
 	for _, text := range collection.Excludes {
 		exclusion, err := names.ParseExclusion(string(collection.Root), text)
 		if err != nil {
@@ -34,13 +33,10 @@ func newResolver(shard, durability kv.Reader, collection *pb.Collection) (_ *res
 	if r.entries, err = index.NewEntryCursor(shard, collection.Id); err != nil {
 		return nil, err
 	}
-	if r.records, err = contentstate.NewArchiveCursor(durability, collection.Id); err != nil {
-		return nil, errors.Join(err, r.entries.Close())
-	}
 	return r, nil
 }
 
-func (r *resolver) Close() error { return errors.Join(r.entries.Close(), r.records.Close()) }
+func (r *resolver) Close() error { return r.entries.Close() }
 
 func getParentPath(path []byte) []byte { return path[:max(bytes.LastIndexByte(path, '/'), 0)] }
 

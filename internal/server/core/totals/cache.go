@@ -37,7 +37,7 @@ func (p *positions) raiseTo(other positions) {
 	p.shard, p.durability = max(p.shard, other.shard), max(p.durability, other.durability)
 }
 
-// chunk covers the paths from start up to the start of the next chunk. Only lastWrite ever changes.
+// chunk covers the paths from start up to the start of the next chunk.
 type chunk struct {
 	start []byte
 	// count is nil if the chunk has not been counted.
@@ -56,6 +56,14 @@ type tree struct {
 // findChunk returns the index of the chunk that covers path.
 func (t *tree) findChunk(path []byte) int {
 	return sort.Search(len(t.chunks), func(i int) bool { return bytes.Compare(t.chunks[i].start, path) > 0 }) - 1
+}
+
+// getEnd returns the end of the chunk with index i, which is nil for the last one.
+func (t *tree) getEnd(i int) []byte {
+	if i+1 < len(t.chunks) {
+		return t.chunks[i+1].start
+	}
+	return nil
 }
 
 // markWrite marks the chunk of path and, with includesSubtree, those beneath it.
@@ -138,30 +146,45 @@ func (c *Cache) getTree(source *Source, installCount uint64) *tree {
 
 func newTree() *tree { return &tree{chunks: []*chunk{{}}} }
 
-// getChunk returns the chunk that covers path, its end or nil, and its count unless a later write has marked it.
-func (c *Cache) getChunk(t *tree, path []byte) (found *chunk, end []byte, count *rangeCount) {
+// getChunk returns a copy of the chunk that covers path, and its end or nil.
+func (c *Cache) getChunk(t *tree, path []byte) (chunk, []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	i := t.findChunk(path)
-	if found = t.chunks[i]; i+1 < len(t.chunks) {
-		end = t.chunks[i+1].start
-	}
-	if found.count != nil && found.count.readAt.includes(found.lastWrite) {
-		count = found.count
-	}
-	return found, end, count
+	return *t.chunks[i], t.getEnd(i)
 }
 
-// replaceChunk puts parts, which cover the same paths, in the place of old, unless another query has done so.
-func (c *Cache) replaceChunk(t *tree, old *chunk, parts []*chunk) {
+// findMiddleStart returns the median of the chunk starts after r.start and before r.end, or nil.
+func (c *Cache) findMiddleStart(t *tree, r pathRange) []byte {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if i := t.findChunk(old.start); t.chunks[i] == old {
-		for _, part := range parts {
-			part.lastWrite = old.lastWrite
-		}
-		t.chunks = slices.Replace(t.chunks, i, i+1, parts...)
+	later := t.chunks[t.findChunk(r.start)+1:]
+	if count := sort.Search(len(later), func(i int) bool { return !isBefore(later[i].start, r.end) }); count > 0 {
+		return later[count/2].start
 	}
+	return nil
+}
+
+// storeCount makes the range of count a chunk, unless another query has divided it. The rest of its former chunk
+// has no count then.
+func (c *Cache) storeCount(t *tree, count *rangeCount) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	start, end := count.start, count.end
+	i := t.findChunk(start)
+	old, oldEnd := t.chunks[i], t.getEnd(i)
+	coversStart, coversEnd := bytes.Equal(start, old.start), bytes.Equal(end, oldEnd)
+	if oldEnd != nil && isBefore(oldEnd, end) || count.readCount < minSplitReadCount && (!coversStart || !coversEnd) {
+		return
+	}
+	parts := []*chunk{{start: start, count: count, lastWrite: old.lastWrite}}
+	if !coversStart {
+		parts = slices.Insert(parts, 0, &chunk{start: old.start, lastWrite: old.lastWrite})
+	}
+	if !coversEnd {
+		parts = append(parts, &chunk{start: end, lastWrite: old.lastWrite})
+	}
+	t.chunks = slices.Replace(t.chunks, i, i+1, parts...)
 }
 
 // observedWriter marks the chunks that one log entry changes.

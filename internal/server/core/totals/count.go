@@ -30,7 +30,9 @@ func (c *Counts) Add(other Counts) {
 // rangeCount is the result of countRange.
 type rangeCount struct {
 	Counts
-	readAt positions
+	// start and end are those of the range.
+	start, end []byte
+	readAt     positions
 	// readCount is the number of versions and copies that were read.
 	readCount int
 	// awaitsStage is set if the commit of a stage after lastStageID can make a file durable, without a write of its copy.
@@ -41,33 +43,54 @@ type rangeCount struct {
 // isBefore takes a nil end as unbounded.
 func isBefore(path, end []byte) bool { return end == nil || bytes.Compare(path, end) < 0 }
 
-// rangeReader is the merge join of a source's versions and the copies of its collection.
+// rangeReader is the merge join of a source's versions and the copies of its collection. Its ranges must ascend.
 type rangeReader struct {
 	*pass
+	// versions and copies are nil until openCursors.
 	versions VersionCursor
 	copies   *contentstate.CopyCursor
-	hasCopy  bool
 	losses   *contentstate.LossDetector
+	// hasCopy is the result of the last move of copies, if hasSoughtCopy is set.
+	hasSoughtCopy, hasCopy bool
 	// peekedFile holds the result of peekFile.
 	peekedFile pb.FileVersion
 }
 
-func (p *pass) openRangeReader(start []byte) (r *rangeReader, err error) {
-	r = &rangeReader{pass: p}
-	if p.lossTable != nil {
-		r.losses = &contentstate.LossDetector{Reader: p.durability, Table: p.lossTable}
+// openCursors does nothing if they are open.
+func (r *rangeReader) openCursors() error {
+	if r.copies != nil {
+		return nil
 	}
-	if r.copies, err = contentstate.NewCopyCursor(p.durability, p.source.Collection.Id); err != nil {
-		return nil, err
+	if r.lossTable != nil {
+		r.losses = &contentstate.LossDetector{Reader: r.durability, Table: r.lossTable}
 	}
-	if r.versions, err = p.source.OpenVersions(p.shard, p.durability); err != nil {
-		return nil, errors.Join(err, r.copies.Close())
+	copies, err := contentstate.NewCopyCursor(r.durability, r.source.Collection.Id)
+	if err != nil {
+		return err
 	}
-	r.hasCopy = r.copies.Seek(start)
-	return r, nil
+	if r.versions, err = r.source.OpenVersions(r.shard, r.durability); err != nil {
+		return errors.Join(err, copies.Close())
+	}
+	r.copies = copies
+	return nil
 }
 
-func (r *rangeReader) Close() error { return errors.Join(r.versions.Close(), r.copies.Close()) }
+// Close returns the error, if any, that has ended a cursor.
+func (r *rangeReader) Close() error {
+	if r.copies == nil {
+		return nil
+	}
+	return errors.Join(r.versions.Close(), r.copies.Close())
+}
+
+// seekAnyPath returns a path in [start, end) that would be counted.
+func (r *rangeReader) seekAnyPath(start, end []byte) ([]byte, bool) {
+	if r.source.IsCurrentTree && r.copies.Seek(start) && isBefore(r.getCopyPath(), end) {
+		return r.getCopyPath(), true
+	}
+	path, found := r.versions.Seek(start)
+	return path, found && isBefore(path, end)
+}
 
 func (r *rangeReader) getCopyPath() []byte {
 	path, _ := r.copies.GetVersion()
@@ -83,45 +106,67 @@ func (r *rangeReader) peekFile(path []byte) (*pb.FileVersion, error) {
 	return r.versions.GetFile()
 }
 
-// countRange counts the paths in [start, end).
-func (p *pass) countRange(start, end []byte) (_ *rangeCount, err error) {
-	r, err := p.openRangeReader(start)
-	if err != nil {
-		return nil, err
+// skipCopies moves to the first copy at or after path.
+func (r *rangeReader) skipCopies(path []byte) {
+	if !r.hasSoughtCopy || r.hasCopy && bytes.Compare(r.getCopyPath(), path) < 0 {
+		r.hasSoughtCopy, r.hasCopy = true, r.copies.Seek(path)
 	}
-	defer func() { err = errors.Join(err, r.Close()) }()
-	count := &rangeCount{readAt: p.readAt, lastStageID: p.state.LastStageId}
-	var next []byte
-	for path, found := r.versions.Seek(start); found && isBefore(path, end); path, found = r.versions.Seek(next) {
-		count.readCount++
-		if next = names.AppendSuccessor(next[:0], path); r.versions.IsParent() {
-			continue
-		}
-		file, err := r.peekFile(path)
-		if err != nil {
-			return nil, err
-		}
-		if file.Type.IsDirectory() {
-			continue
-		}
-		count.FileCount, count.TotalBytes = count.FileCount+1, count.TotalBytes+file.Size
-		if !p.source.IsCurrentTree && r.hasCopy && bytes.Compare(r.getCopyPath(), file.Path) < 0 {
-			r.hasCopy = r.copies.Seek(file.Path)
-		}
-		if err := r.countCopies(count, file, next); err != nil {
-			return nil, err
-		}
-	}
-	if p.source.IsCurrentTree {
-		err = r.countCopies(count, nil, end)
-	}
-	return count, err
 }
 
-// countCopies consumes the copies before end. One of them may be that of file, which may be nil.
-func (r *rangeReader) countCopies(count *rangeCount, file *pb.FileVersion, end []byte) error {
-	for ; r.hasCopy && isBefore(r.getCopyPath(), end); r.hasCopy = r.copies.Next() {
-		durableCopy, err := r.copies.PeekCopy()
+// countRange counts the paths in [start, end), but stops after the one with which it reaches maxReadCount. The result
+// is valid only if Close succeeds.
+func (r *rangeReader) countRange(start, end []byte, maxReadCount int) (*rangeCount, error) {
+	if err := r.openCursors(); err != nil {
+		return nil, err
+	}
+	count := &rangeCount{start: start, end: bytes.Clone(start), readAt: r.readAt, lastStageID: r.state.LastStageId}
+	r.skipCopies(start)
+	for count.readCount < maxReadCount {
+		path, found := r.versions.Seek(count.end)
+		found = found && isBefore(path, end)
+		for r.source.IsCurrentTree && r.hasCopy && isBefore(r.getCopyPath(), end) && (!found || bytes.Compare(r.getCopyPath(), path) < 0) {
+			count.end = names.AppendSuccessor(count.end[:0], r.getCopyPath())
+			if err := r.countCopies(count, nil); err != nil || count.readCount >= maxReadCount {
+				return count, err
+			}
+		}
+		if !found {
+			count.end = end
+			break
+		}
+		if err := r.countVersion(count, path); err != nil {
+			return nil, err
+		}
+	}
+	return count, nil
+}
+
+// countVersion extends count by the path that Seek has found.
+func (r *rangeReader) countVersion(count *rangeCount, path []byte) (err error) {
+	count.readCount++
+	count.end = names.AppendSuccessor(count.end[:0], path)
+	r.skipCopies(path)
+	var file *pb.FileVersion
+	if !r.versions.IsParent() {
+		if file, err = r.peekFile(path); err != nil {
+			return err
+		}
+	}
+	if file == nil || file.Type.IsDirectory() {
+		return r.countCopies(count, nil)
+	}
+	count.FileCount, count.TotalBytes = count.FileCount+1, count.TotalBytes+file.Size
+	return r.countCopies(count, file)
+}
+
+// countCopies consumes the copies before count.end. One of them may be that of file, which may be nil.
+func (r *rangeReader) countCopies(count *rangeCount, file *pb.FileVersion) error {
+	for ; r.hasCopy && isBefore(r.getCopyPath(), count.end); r.hasCopy = r.copies.Next() {
+		readCopy := r.copies.PeekCopyStatus
+		if r.losses != nil {
+			readCopy = r.copies.GetCopy
+		}
+		durableCopy, err := readCopy()
 		if err != nil {
 			return err
 		}

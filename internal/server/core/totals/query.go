@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
-	"runtime"
+	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	// A chunk has at most chunkPathCount copies, and twice as many entries. It is counted in about 3 ms.
-	chunkPathCount = 2048
+	// A new chunk has about chunkReadCount versions and copies, and is counted in a few milliseconds. It is divided again
+	// once it has grown to maxChunkReadCount.
+	chunkReadCount, maxChunkReadCount = 4096, 16384
 	// A range within a chunk becomes a chunk itself if it takes minSplitReadCount reads. Otherwise every directory would.
 	minSplitReadCount = 256
 	// maxPassChunkCount bounds the chunks that one pass counts, and so the time for which it holds its views.
@@ -59,7 +60,14 @@ type pass struct {
 	// lossTable is nil if no copy is lost.
 	lossTable *keyspace.SiteTable
 	// countedChunkCount includes the partial chunks.
-	countedChunkCount int
+	countedChunkCount atomic.Int64
+	workers           errgroup.Group
+	// idleWorkerCount is the number of further goroutines that workers admits.
+	idleWorkerCount atomic.Int64
+
+	// mutex guards the results of the ranges, and uncountedRanges.
+	mutex           sync.Mutex
+	uncountedRanges []pathRange
 }
 
 func (c *Cache) beginPass(replica *consensus.Node, source *Source) (*pass, error) {
@@ -105,101 +113,34 @@ func (p *pass) Close() {
 func (c *Cache) CountPaths(
 	ctx context.Context, replica *consensus.Node, source *Source, paths [][]byte, reportProgress func() error,
 ) ([]Counts, error) {
-	p, err := c.beginPass(replica, source)
-	if err != nil {
-		return nil, err
-	}
-	defer func() {
-		if p != nil {
-			p.Close()
-		}
-	}()
 	results := make([]Counts, len(paths))
+	var ranges []pathRange
 	for i, path := range paths {
-		for _, bounds := range listRanges(path) {
-			for start, isDone := bounds[0], false; !isDone; {
-				if p.countedChunkCount >= maxPassChunkCount {
-					p.Close()
-					p = nil
-					if err := cmp.Or(ctx.Err(), reportProgress()); err != nil {
-						return nil, err
-					}
-					if p, err = c.beginPass(replica, source); err != nil {
-						return nil, err
-					}
-				}
-				if start, err = p.addChunk(&results[i], start, bounds[1]); err != nil {
-					return nil, err
-				}
-				isDone = start == nil || !isBefore(start, bounds[1])
-			}
+		ranges = appendRanges(ranges, path, &results[i])
+	}
+	for {
+		p, err := c.beginPass(replica, source)
+		if err != nil {
+			return nil, err
+		}
+		ranges, err = p.addRanges(ranges)
+		if p.Close(); err != nil {
+			return nil, err
+		}
+		if len(ranges) == 0 {
+			return results, nil
+		}
+		if err := cmp.Or(ctx.Err(), reportProgress()); err != nil {
+			return nil, err
 		}
 	}
-	return results, nil
 }
 
-// listRanges returns the starts and ends that cover a subtree. There are two, because "a.txt" sorts between "a" and "a/b".
-func listRanges(path []byte) [][2][]byte {
+// appendRanges appends those that cover a subtree. There are two, because "a.txt" sorts between "a" and "a/b".
+func appendRanges(ranges []pathRange, path []byte, result *Counts) []pathRange {
 	if len(path) == 0 {
-		return [][2][]byte{{}}
+		return append(ranges, pathRange{result: result})
 	}
-	return [][2][]byte{
-		{path, names.AppendSuccessor(nil, path)}, {append(bytes.Clone(path), '/'), names.AppendSubtreeEnd(nil, path)},
-	}
-}
-
-// addChunk adds the paths from start on to total, up to end or the end of their chunk at most. It returns where it has
-// stopped, or nil after the last path.
-func (p *pass) addChunk(total *Counts, start, end []byte) (next []byte, _ error) {
-	current, chunkEnd, count := p.cache.getChunk(p.tree, start)
-	isCurrent := count != nil && (!count.awaitsStage || count.lastStageID == p.state.LastStageId)
-	if end == nil || chunkEnd != nil && bytes.Compare(chunkEnd, end) < 0 {
-		end = chunkEnd
-	}
-	coversStart := bytes.Equal(start, current.start)
-	if isCurrent && coversStart && bytes.Equal(end, chunkEnd) {
-		total.Add(count.Counts)
-		return end, nil
-	}
-	parts, next, err := p.countParts(start, end)
-	if err != nil {
-		return nil, err
-	}
-	for _, part := range parts {
-		total.Add(part.count.Counts)
-	}
-	if parts[0].count.readCount < minSplitReadCount && (!coversStart || !bytes.Equal(next, chunkEnd)) {
-		return next, nil
-	}
-	if !coversStart {
-		parts = append([]*chunk{{start: current.start}}, parts...)
-	}
-	if !bytes.Equal(next, chunkEnd) {
-		parts = append(parts, &chunk{start: next})
-	}
-	p.cache.replaceChunk(p.tree, current, parts)
-	return next, nil
-}
-
-// countParts divides [start, end) into chunks, and counts them concurrently. It returns the end of the last one, which
-// is before end if the pass has counted enough.
-func (p *pass) countParts(start, end []byte) (parts []*chunk, next []byte, _ error) {
-	divider, err := p.openDivider(start, end)
-	if err != nil {
-		return nil, nil, err
-	}
-	var workers errgroup.Group
-	workers.SetLimit(max(minWorkerCount, runtime.GOMAXPROCS(0)/2))
-	next = bytes.Clone(start)
-	for isLast := false; !isLast; {
-		part, partEnd := &chunk{start: next}, divider.findPartEnd(next)
-		parts, next = append(parts, part), partEnd
-		workers.Go(func() (err error) {
-			part.count, err = p.countRange(part.start, partEnd)
-			return err
-		})
-		p.countedChunkCount++
-		isLast = bytes.Equal(next, end) || len(parts) > 1 && p.countedChunkCount >= maxPassChunkCount
-	}
-	return parts, next, errors.Join(divider.Close(), workers.Wait())
+	return append(ranges, pathRange{path, names.AppendSuccessor(nil, path), result},
+		pathRange{append(bytes.Clone(path), '/'), names.AppendSubtreeEnd(nil, path), result})
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -119,7 +120,7 @@ func (f *fixture) countPath(cache *Cache, path string) Counts {
 }
 
 func TestCacheCountsOnlyWhatHasChanged(t *testing.T) {
-	const fileCount = 20 * chunkPathCount
+	const fileCount = 10 * chunkReadCount
 	f := newFixture(t)
 	f.addFiles(fileCount)
 	require.Equal(t, Counts{FileCount: fileCount, TotalBytes: fileCount, HistoryBytes: fileCount}, f.countPath(f.cache, ""))
@@ -135,8 +136,54 @@ func TestCacheCountsOnlyWhatHasChanged(t *testing.T) {
 	require.EqualValues(t, 1, f.openCount.Load(), "one cursor counts the changed chunk")
 }
 
+// The oracle is arithmetic, because the count without a cache divides its ranges in the same way.
+func TestDividedRangesCoverEachPathOnce(t *testing.T) {
+	const fileCount, deletedCount, pathCount = 6 * chunkReadCount, 2 * chunkReadCount, maxPassChunkCount + 100
+	f := newFixture(t)
+	f.addFiles(fileCount)
+	f.commitStage(1)
+	var deletions []write
+	for i := range deletedCount {
+		deletions = append(deletions, newEntryWrite(getPath(chunkReadCount+i), 0))
+	}
+	f.commitWrites(raftgroup.GetIndexID(0), append(deletions, newEntryWrite("\xff\xff", 7))...)
+	const savedCount = fileCount - deletedCount
+	expected := Counts{FileCount: savedCount + 1, TotalBytes: savedCount + 7, DurableFileCount: savedCount, DurableBytes: savedCount, HistoryBytes: deletedCount}
+	require.Equal(t, expected, f.countPath(f.cache, ""))
+	require.Greater(t, f.openCount.Load(), int64(minWorkerCount), "several workers count")
+	require.Equal(t, expected, f.countPath(f.cache, ""))
+	f.openCount.Store(0)
+	require.Equal(t, expected, f.countPath(f.cache, ""))
+	require.Zero(t, f.openCount.Load(), "every chunk has a count")
+
+	paths, expectedCounts, passCount := [][]byte{nil}, []Counts{expected}, 1
+	for i := range pathCount {
+		paths, expectedCounts = append(paths, []byte(getPath(i))), append(expectedCounts, Counts{1, 1, 1, 1, 0, 0, 0})
+	}
+	actualCounts, err := (*Cache)(nil).CountPaths(t.Context(), f.replica, f.source, paths, func() error { passCount++; return nil })
+	require.NoError(t, err)
+	require.Equal(t, expectedCounts, actualCounts)
+	require.Greater(t, passCount, 1)
+}
+
+// failingCursor finds nothing, as after a read error.
+type failingCursor struct{ VersionCursor }
+
+func (failingCursor) Seek([]byte) ([]byte, bool) { return nil, false }
+func (failingCursor) Close() error               { return io.ErrUnexpectedEOF }
+
+func TestFailedCountIsNotCached(t *testing.T) {
+	f := newFixture(t)
+	f.addFiles(chunkReadCount)
+	failing := *f.source
+	failing.OpenVersions = func(_, _ kv.Reader) (VersionCursor, error) { return failingCursor{}, nil }
+	_, err := f.cache.CountPaths(t.Context(), f.replica, &failing, [][]byte{nil}, func() error { return nil })
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	require.EqualValues(t, chunkReadCount, f.countPath(f.cache, "").FileCount)
+}
+
 func TestCachedTotalsEqualAFullCountUnderConcurrentQueries(t *testing.T) {
-	const fileCount = 6 * chunkPathCount
+	const fileCount = 3 * chunkReadCount
 	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
 	f.addFiles(fileCount)
 	choosePath := func(random *rand.Rand) string {

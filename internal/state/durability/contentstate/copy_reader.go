@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
@@ -32,30 +33,22 @@ func splitCopyKey(key []byte) (path, hash []byte) {
 // DecodeCopy returns a copy that refers to key.
 func DecodeCopy(key, value []byte) (*pb.DurableCopy, error) {
 	durableCopy := &pb.DurableCopy{}
-	if err := mergeCopy(durableCopy, key, value); err != nil {
-		return nil, err
-	}
-	return durableCopy, nil
-}
-
-// mergeCopy decodes a copy into durableCopy, which has at most an empty File.
-func mergeCopy(durableCopy *pb.DurableCopy, key, value []byte) error {
-	if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(value, durableCopy); err != nil {
-		return fmt.Errorf("decode durable copy with key %q: %w", key, err)
+	if err := proto.Unmarshal(value, durableCopy); err != nil {
+		return nil, fmt.Errorf("decode durable copy with key %q: %w", key, err)
 	}
 	if durableCopy.File == nil {
 		durableCopy.File = &pb.FileVersion{}
 	}
 	durableCopy.File.CollectionId = keyspace.DecodeNumber(key, 0)
 	durableCopy.File.Path, durableCopy.File.Hash = splitCopyKey(key)
-	return nil
+	return durableCopy, nil
 }
 
 // CopyCursor visits the durable copies of one collection in the order of (path, hash).
 type CopyCursor struct {
 	iterator     kv.Iterator
 	collectionID uint64
-	// peekedCopy and peekedFile hold the result of PeekCopy.
+	// peekedCopy and peekedFile hold the result of PeekCopyStatus.
 	peekedCopy pb.DurableCopy
 	peekedFile pb.FileVersion
 }
@@ -90,10 +83,66 @@ func (c *CopyCursor) GetCopy() (*pb.DurableCopy, error) {
 	return DecodeCopy(bytes.Clone(c.iterator.Key()), c.iterator.Value())
 }
 
-// PeekCopy is GetCopy with fewer allocations. Its result is valid until the cursor moves.
-func (c *CopyCursor) PeekCopy() (*pb.DurableCopy, error) {
-	c.peekedFile, c.peekedCopy = pb.FileVersion{}, pb.DurableCopy{File: &c.peekedFile}
-	return &c.peekedCopy, mergeCopy(&c.peekedCopy, c.iterator.Key(), c.iterator.Value())
+// PeekCopyStatus decodes only the path, hash, size and IsArchived of the current copy, and what IsKept reads. It takes a
+// fraction of the time of GetCopy. Its result is valid until the cursor moves.
+func (c *CopyCursor) PeekCopyStatus() (*pb.DurableCopy, error) {
+	durableCopy, file := &c.peekedCopy, &c.peekedFile
+	*file, *durableCopy = pb.FileVersion{}, pb.DurableCopy{File: file}
+	file.Path, file.Hash = c.GetVersion()
+	isFileValid := true
+	isValid := visitFields(c.iterator.Value(), func(number protowire.Number, value uint64, content []byte) {
+		switch number { // The numbers are those of the messages' definitions.
+		case 1:
+			isFileValid = visitFields(content, func(number protowire.Number, value uint64, _ []byte) {
+				if number == 4 {
+					file.Size = value
+				}
+			})
+		case 6:
+			durableCopy.DeleteAfterNs = int64(value)
+		case 50:
+			durableCopy.IsAfterBase = value != 0
+		case 51:
+			durableCopy.IsPinned = value != 0
+		case 52:
+			durableCopy.StageId = value
+		case 53:
+			durableCopy.WasInSnapshot = value != 0
+		case 300:
+			durableCopy.IsArchived = value != 0
+		}
+	})
+	if !isValid || !isFileValid {
+		return nil, fmt.Errorf("decode durable copy with key %q: the value is malformed", c.iterator.Key())
+	}
+	return durableCopy, nil
+}
+
+// visitFields passes the value of each varint of message, and the content of each field with a length. It returns false
+// if message is malformed.
+func visitFields(message []byte, visit func(number protowire.Number, value uint64, content []byte)) bool {
+	for len(message) > 0 {
+		number, wireType, size := protowire.ConsumeTag(message)
+		if size < 0 {
+			return false
+		}
+		var value uint64
+		var content []byte
+		switch message = message[size:]; wireType {
+		case protowire.VarintType:
+			value, size = protowire.ConsumeVarint(message)
+		case protowire.BytesType:
+			content, size = protowire.ConsumeBytes(message)
+		default:
+			size = protowire.ConsumeFieldValue(number, wireType, message)
+		}
+		if size < 0 {
+			return false
+		}
+		visit(number, value, content)
+		message = message[size:]
+	}
+	return true
 }
 
 // GetError returns the error, if any, that ended the iteration.
