@@ -52,6 +52,11 @@ time_command ls -r lab:
 time_command protect lab:
 time_command protect lab: --detach
 time_command job list
+job_id=$(run_as site01-user job list --json | python3 -c 'import json, sys; print(json.load(sys.stdin)["id"])')
+time_command job wait "$job_id"
+time_command protect lab: --every 1h
+time_command protect lab: --every off
+time_command publish data/lab --name lab --move
 time_command snapshot prune lab --keep-last 1
 time_command snapshot prune lab --undo
 time_command project create study
@@ -60,3 +65,4 @@ time_command project delete study
 time_command fetch lab:runs copy
 list_checksums copy | cmp - checksums
 time_command unprotect lab:runs --archived
+time_command du lab:

@@ -70,19 +70,37 @@ func (c *Cursor) isAtArchivedPath(path []byte) bool {
 }
 
 // Seek implements names.PathCursor.
-func (c *Cursor) Seek(target []byte) ([]byte, bool) {
+func (c *Cursor) Seek(target []byte) ([]byte, bool) { return c.SeekBefore(target, nil) }
+
+// seekEntry takes a nil end as unbounded.
+func (c *Cursor) seekEntry(target, end []byte) ([]byte, bool) {
+	if end == nil {
+		return c.entries.Seek(target)
+	}
+	return c.entries.SeekBefore(target, end)
+}
+
+// SeekBefore is Seek, but may return false instead of a path that is not less than end, which may be nil. Unlike Seek, it
+// does not read the deleted entries and hidden records beyond end.
+func (c *Cursor) SeekBefore(target, end []byte) ([]byte, bool) {
 	if c.isAtArchivedPath(target) {
 		return c.file.Path, true
 	}
 	c.file, c.isInIndex, c.isReusable = nil, true, false
 	if c.records == nil {
-		return c.entries.Seek(target)
+		return c.seekEntry(target, end)
 	}
 	for c.err == nil {
 		// No record is at or beneath an indexed path that follows the last record.
 		recorded, hasRecord := c.records.Seek(target)
 		if !hasRecord {
-			return c.entries.Seek(target)
+			return c.seekEntry(target, end)
+		}
+		if end != nil && bytes.Compare(recorded, end) >= 0 {
+			indexed, hasIndexed := c.entries.SeekBefore(target, end)
+			if !hasIndexed || bytes.Compare(indexed, end) >= 0 {
+				break
+			}
 		}
 		limit := names.AppendSuccessor(nil, recorded)
 		if indexed, hasIndexed := c.entries.SeekBefore(target, limit); hasIndexed && bytes.Compare(indexed, recorded) <= 0 {

@@ -178,6 +178,15 @@ func TestCursorEqualsTheReference(t *testing.T) {
 				require.Equal(t, expected[entryPath], describeEntry(t, cursor), "seed %d: %s", seed, entryPath)
 			}
 		}
+		expectedPaths := slices.Sorted(maps.Keys(expected))
+		for i := 1; i < len(probedPaths); i++ {
+			start, end := min(probedPaths[i-1], probedPaths[i]), max(probedPaths[i-1], probedPaths[i])
+			actualPath, found := cursor.SeekBefore([]byte(start), []byte(end))
+			if first, _ := slices.BinarySearch(expectedPaths, start); found || first < len(expectedPaths) && expectedPaths[first] < end {
+				require.Equal(t, expectedPaths[first], string(actualPath), "seed %d: [%s, %s)", seed, start, end)
+				require.Equal(t, expected[expectedPaths[first]], describeEntry(t, cursor), "seed %d: [%s, %s)", seed, start, end)
+			}
+		}
 		require.NoError(t, cursor.Close())
 	}
 }

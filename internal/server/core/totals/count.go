@@ -88,7 +88,16 @@ func (r *rangeReader) seekAnyPath(start, end []byte) ([]byte, bool) {
 	if r.source.IsCurrentTree && r.copies.Seek(start) && isBefore(r.getCopyPath(), end) {
 		return r.getCopyPath(), true
 	}
-	path, found := r.versions.Seek(start)
+	return r.seekVersion(start, end)
+}
+
+// seekVersion returns the first version in [start, end).
+func (r *rangeReader) seekVersion(start, end []byte) (path []byte, found bool) {
+	if current, isCurrent := r.versions.(*archived.Cursor); isCurrent {
+		path, found = current.SeekBefore(start, end)
+	} else {
+		path, found = r.versions.Seek(start)
+	}
 	return path, found && isBefore(path, end)
 }
 
@@ -121,20 +130,25 @@ func (r *rangeReader) countRange(start, end []byte, maxReadCount int) (*rangeCou
 	}
 	count := &rangeCount{start: start, end: bytes.Clone(start), readAt: r.readAt, lastStageID: r.state.LastStageId}
 	r.skipCopies(start)
+	var copyEnd []byte
 	for count.readCount < maxReadCount {
-		path, found := r.versions.Seek(count.end)
-		found = found && isBefore(path, end)
-		for r.source.IsCurrentTree && r.hasCopy && isBefore(r.getCopyPath(), end) && (!found || bytes.Compare(r.getCopyPath(), path) < 0) {
-			count.end = names.AppendSuccessor(count.end[:0], r.getCopyPath())
-			if err := r.countCopies(count, nil); err != nil || count.readCount >= maxReadCount {
-				return count, err
-			}
+		// The next copy bounds the seek, because all later originals may have been deleted.
+		limit, isAtCopy := end, r.source.IsCurrentTree && r.hasCopy && isBefore(r.getCopyPath(), end)
+		if isAtCopy {
+			copyEnd = names.AppendSuccessor(copyEnd[:0], r.getCopyPath())
+			limit = copyEnd
 		}
-		if !found {
+		var err error
+		if path, found := r.seekVersion(count.end, limit); found {
+			err = r.countVersion(count, path)
+		} else if isAtCopy {
+			count.end = append(count.end[:0], copyEnd...)
+			err = r.countCopies(count, nil)
+		} else {
 			count.end = end
 			break
 		}
-		if err := r.countVersion(count, path); err != nil {
+		if err != nil {
 			return nil, err
 		}
 	}
