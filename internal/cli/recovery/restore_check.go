@@ -50,6 +50,15 @@ func (r *restoration) checkHistory(newest *pb.SiteRegistry) error {
 		"the backup was not restored: it follows a restore that no surviving node follows; %s", remedy)
 }
 
+// checkSiteID refuses a registry that has this site under the ID of another admission. Its only voter would never lead.
+func (r *restoration) checkSiteID() error {
+	replica := r.core.replica
+	if slices.ContainsFunc(r.registry.GetSites(), func(site *pb.Site) bool { return site.Name == replica.Site && site.Id != replica.SiteID }) {
+		return errcode.New(errcode.Denied, "site %s was admitted again since the backup; restore the backup at another site", replica.Site)
+	}
+	return nil
+}
+
 // expectsAnswer is false for a site that is nil, lost or ignored.
 func (o restoreOptions) expectsAnswer(site *pb.Site) bool {
 	return site != nil && site.State != pb.SiteState_SITE_STATE_LOST && !slices.Contains(o.ignoredSites, site.Name)

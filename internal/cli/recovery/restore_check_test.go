@@ -66,6 +66,14 @@ func TestBackupOfAnUndoneRestoreIsRefused(t *testing.T) {
 	}
 }
 
+func TestSiteThatWasAdmittedAgainCannotRestoreItsEarlierAdmission(t *testing.T) {
+	r := &restoration{registry: &pb.SiteRegistry{Sites: []*pb.Site{{Name: "site01", Id: 1}, {Name: "site08", Id: 8}}}}
+	r.core.replica.Site, r.core.replica.SiteID = "site08", 8
+	require.NoError(t, r.checkSiteID())
+	r.core.replica.SiteID = 1008
+	require.ErrorContains(t, r.checkSiteID(), "restore the backup at another site")
+}
+
 func TestRefusalAsksToUpgradeARunningStoreOfAnEarlierRelease(t *testing.T) {
 	reasons := checkUnlistedStores([]string{"s@a", "s@b"}, []string{"s@a"})
 	require.Len(t, reasons, 2)

@@ -124,7 +124,7 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry, groups restor
 	if err == nil {
 		r.registry, err = membership.GetRegistry(tx)
 	}
-	return err
+	return cmp.Or(err, r.checkSiteID())
 }
 
 func (r *restoration) adaptDurability(tx kv.Writer, entry kv.LogEntry, groups restoredGroups) error {
