@@ -80,6 +80,9 @@ func TestOneCallerDoesNotStopTheOthers(t *testing.T) {
 			}
 		}
 		require.ErrorContains(t, err, "1024 open calls")
+		// A refused health check would make the user's clients repeat all of their calls.
+		_, err = grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+		require.NoError(t, err)
 		federation.RunAsAdmin(t, readerSite, "status")
 	})
 

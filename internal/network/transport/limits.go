@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc/encoding"
 	protocodec "google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -66,6 +67,18 @@ func getLimitsIndex(kind callerKind) int {
 	}
 }
 
+// limitCalls counts health checks apart from other calls. A client takes a node that refuses one for unreachable, and
+// repeats its open calls, which adds to an overload.
+func limitCalls(maxCallCount int) tap.ServerInHandle {
+	calls, healthChecks := newCallCounter(maxCallCount), newCallCounter(maxCallCount)
+	return func(ctx context.Context, info *tap.Info) (context.Context, error) {
+		if info.FullMethodName == grpc_health_v1.Health_Check_FullMethodName {
+			return ctx, healthChecks.admitCall(ctx)
+		}
+		return ctx, calls.admitCall(ctx)
+	}
+}
+
 // callCounter bounds the open calls of each owner.
 type callCounter struct {
 	maxCallCount int
@@ -73,13 +86,17 @@ type callCounter struct {
 	counts       map[owner]int
 }
 
-// admitStream is a tap.ServerInHandle, so it must not block.
-func (c *callCounter) admitStream(ctx context.Context, _ *tap.Info) (context.Context, error) {
+func newCallCounter(maxCallCount int) *callCounter {
+	return &callCounter{maxCallCount: maxCallCount, counts: map[owner]int{}}
+}
+
+// admitCall counts a call until ctx ends. It runs in a tap.ServerInHandle, so it must not block.
+func (c *callCounter) admitCall(ctx context.Context) error {
 	caller := getCaller(ctx).owner
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.counts[caller] == c.maxCallCount {
-		return ctx, errcode.New(errcode.Unavailable, "the caller has %d open calls at this node, which is the limit", c.maxCallCount)
+		return errcode.New(errcode.Unavailable, "the caller has %d open calls at this node, which is the limit", c.maxCallCount)
 	}
 	c.counts[caller]++
 	context.AfterFunc(ctx, func() {
@@ -90,7 +107,7 @@ func (c *callCounter) admitStream(ctx context.Context, _ *tap.Info) (context.Con
 			delete(c.counts, caller)
 		}
 	})
-	return ctx, nil
+	return nil
 }
 
 // countingCodec refuses a request with more than maxElementCount elements before it is decoded.

@@ -49,15 +49,15 @@ func TestFullTableKeepsEachKindItsShare(t *testing.T) {
 }
 
 func TestCallIsCountedUntilItsContextEnds(t *testing.T) {
-	calls := &callCounter{maxCallCount: 1, counts: map[owner]int{}}
+	calls := newCallCounter(1)
 	ctx, cancel := context.WithCancel(t.Context())
-	_, err := calls.admitStream(ctx, nil)
+	err := calls.admitCall(ctx)
 	require.NoError(t, err)
-	_, err = calls.admitStream(t.Context(), nil)
+	err = calls.admitCall(t.Context())
 	require.ErrorContains(t, err, "1 open calls")
 	cancel()
 	for err != nil {
-		_, err = calls.admitStream(t.Context(), nil)
+		err = calls.admitCall(t.Context())
 	}
 }
 

@@ -136,8 +136,7 @@ func (s *Server) newRPCServer(limits rpcLimits) *grpc.Server {
 		}),
 	}
 	if limits.maxCallCount > 0 {
-		calls := &callCounter{maxCallCount: limits.maxCallCount, counts: map[owner]int{}}
-		options = append(options, grpc.InTapHandle(calls.admitStream), grpc.ForceServerCodecV2(newCountingCodec()))
+		options = append(options, grpc.InTapHandle(limitCalls(limits.maxCallCount)), grpc.ForceServerCodecV2(newCountingCodec()))
 	}
 	return grpc.NewServer(options...)
 }
