@@ -25,8 +25,8 @@ const (
 	connectionLifetime = 10 * time.Second
 	// redialDelay follows a connection that answered nothing.
 	redialDelay = time.Second
-	// maxPendingCount bounds the lookups on the connection, which a core answers one after another.
-	// Further ones are gRPC calls, so that slow disk reads run in parallel.
+	// maxPendingCount bounds the lookups on the connection, which a core answers in order.
+	// Further ones are gRPC calls, which do not wait for the slowest of those.
 	maxPendingCount = 256
 )
 
@@ -38,6 +38,7 @@ type Client struct {
 	current atomic.Pointer[pipeline]
 	// unaryCallCount counts from the end of the last connection.
 	unaryCallCount atomic.Uint64
+	calls          callQueue
 }
 
 // New returns a client that calls core.
@@ -68,6 +69,10 @@ func (c *Client) Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatRes
 	} else if c.unaryCallCount.Add(1) == openingCallCount {
 		go c.runPipeline()
 	}
+	if err := c.calls.beginCall(ctx); err != nil {
+		return nil, err
+	}
+	defer c.calls.endCall()
 	return c.catalog.Stat(ctx, request)
 }
 
