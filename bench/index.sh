@@ -6,7 +6,8 @@
 #   index.sh sites [COUNT...]     COUNT sites and 2,000 agents: idle, and all agents reconnecting
 #                                 under 20,000 lookups/s and 5,000 changes/s
 #   index.sh large COUNT          one replica on one disk, with COUNT entries of 2,000 agents under the
-#                                 whole load; the core runs in the memory control group CORE_CGROUP, if set
+#                                 whole load; the core runs in the memory control group CORE_CGROUP, if set,
+#                                 and with EVICT_TABLES=1 its tables leave the page cache twice a second
 #
 # FEDSTORE_BINARY names a binary to use instead of a new build.
 set -euo pipefail
@@ -30,6 +31,19 @@ remove_second_copy() {
 		mkdir -p "$directory"
 		touch "$directory/raft"
 	done
+}
+
+# evict_tables drops the tables of site01's core from the page cache twice a second, for as long as the simulation exists.
+evict_tables() {
+	while sleep 0.5 && [[ -d $work_directory/sim ]]; do
+		python3 - "$work_directory/sim/sites/site01" <<-'PYTHON' || true # A table may vanish meanwhile.
+			import os, pathlib, sys
+			for path in list(pathlib.Path(sys.argv[1]).rglob("*.sst")):
+			  if path.exists():
+			    with path.open() as table:
+			      os.posix_fadvise(table.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+		PYTHON
+	done 2>/dev/null
 }
 
 # confine_core moves each process of site01's core into CORE_CGROUP, for as long as the simulation exists.
@@ -68,6 +82,7 @@ large)
 		sleep 1
 		[[ -n $(<"$CORE_CGROUP/cgroup.procs") ]] || { echo "the core cannot join CORE_CGROUP=$CORE_CGROUP" >&2 && exit 1; }
 	fi
+	if [[ -v EVICT_TABLES ]]; then evict_tables & fi
 	run_case "$1 entries" --case large --file-count "$1" --agent-count 2000 --warm-up "${WARM_UP:-60s}" --duration "${DURATION:-60s}"
 	;;
 *)
