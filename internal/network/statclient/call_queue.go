@@ -13,8 +13,8 @@ import (
 // retries of refused calls and the reads of abandoned ones would keep an overloaded core and its client busy.
 const maxCallCount = 256
 
-// callQueue holds the calls beyond maxCallCount. It starts them in order, until the oldest has used half of its
-// timeout. The newest then starts first, so that an overloaded core works on calls that can still succeed.
+// callQueue holds the calls beyond maxCallCount. It starts them in order, until the oldest has a tenth of its
+// timeout left. The newest then starts first, so that an overloaded core works on calls that can still succeed.
 type callQueue struct {
 	mutex        sync.Mutex
 	runningCount int
@@ -37,7 +37,7 @@ func (q *callQueue) beginCall(ctx context.Context) error {
 	}
 	call := &waitingCall{started: make(chan struct{})}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		call.overdueTime = deadline.Add(-time.Until(deadline) / 2)
+		call.overdueTime = deadline.Add(-time.Until(deadline) / 10)
 	}
 	element := q.waiting.PushBack(call)
 	q.mutex.Unlock()
