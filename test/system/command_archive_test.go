@@ -43,7 +43,7 @@ func init() {
 func (w *world) newArchive(user, collection, subtree string) *operation {
 	o := w.newProtect(user, collection, subtree)
 	applyProtect, leaf := o.apply, listLeaves(subtree)[0]
-	o.arguments[0] = "archive"
+	o.arguments[0], o.buildLaterRun = "archive", nil
 	o.apply = func(s state) verdict {
 		if !s.hasVersion4() && s[newFact(kindVersion, "")] != unknown {
 			return mustFail

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/dev/sim"
-	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
 func init() {
@@ -33,9 +32,7 @@ func buildAuthorityReplacement(w *world) *operation {
 	oldProfile := w.copyProfile(site, w.GetAdminProfile(site))
 	arguments := []string{"site", "replace-authority", "--config", w.getConfigPath(site, "gateway")}
 	return w.newProcedure(site, arguments, func(result sim.CommandResult) {
-		w.approveRequest(simtest.DecodeLines[struct {
-			RequestID string `json:"request_id"`
-		}](w.t, result)[0].RequestID)
+		w.approveRequest(w.getRequestID(result))
 		w.killTarget(site)
 		w.repeatUntilSuccess(w.GetAdminProfile(site), append(arguments, "--install")...)
 		w.startSite(site)

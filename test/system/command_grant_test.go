@@ -31,7 +31,7 @@ func getOtherOwner(owner string) string { return owners[(slices.Index(owners, ow
 
 // chooseActor returns the owner of name, and sometimes a user who may lack the right.
 func (w *world) chooseActor(name string) string {
-	if w.drawChance(8) && !w.hasEpisodes() {
+	if w.drawChance(8) && w.focus == "" {
 		return getOtherOwner(w.getOwner(name))
 	}
 	return w.getOwner(name)

@@ -52,7 +52,7 @@ func init() {
 		}
 		w.editTreeRandomly(collection)
 		o := w.newProtect(user, collection, "")
-		o.buildOpposite = nil // A revocation does not cancel a protect that the agent has begun.
+		o.buildOpposite, o.buildLaterRun = nil, nil // A revocation does not cancel a protect that the agent has begun.
 		return o
 	})
 	registerAction("transfer a group", 1, func(w *world) *operation {

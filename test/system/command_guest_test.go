@@ -52,7 +52,7 @@ func init() {
 		return o
 	}, "guest revoke")
 	registerAction("guest policy", 2, func(w *world) *operation {
-		name := chooseOne(w, collections[0], collections[1], getSite(owners[0]))
+		name := chooseOne(w, w.chooseCollection(), w.chooseCollection(), getSite(owners[0]))
 		if w.state[newFact(kindGuestPolicy, name)] == "forbid" {
 			return w.newGuestPolicy(name, "allow")
 		}
@@ -67,8 +67,11 @@ func (w *world) newGuestCreate() *operation {
 		w.runOperation(w.newTag(w.getOwner(project), project, chooseOne(w, tags...)), "")
 	}
 	_, tag, _ := strings.Cut(chooseOne(w, w.state.listVersions(project)[1:]...), "@")
-	user, label := w.chooseContributor(project), fmt.Sprint("guest", w.allocateID())
-	tag = cmp.Or(tag, tags[0])
+	return w.newGuest(w.chooseContributor(project), project, cmp.Or(tag, tags[0]))
+}
+
+func (w *world) newGuest(user, project, tag string) *operation {
+	label := fmt.Sprint("guest", w.allocateID())
 	guest := fact{kindGuest, project, label, tag + " " + user}
 	o := w.newUserOperation(user, []string{project}, "guest", "create", project, "--tag", tag, "--expires", "30d", "--label", label)
 	o.apply = func(s state) verdict {

@@ -22,13 +22,30 @@ func init() {
 		o.finish = func() { w.cancelJobs(user) }
 		return o
 	}, "job cancel")
+	registerAction("protect project --every", 2, buildProjectJob)
+}
+
+// buildProjectJob usually first gives the project's owner all collections, and adds a path of each.
+func buildProjectJob(w *world) *operation {
+	project := w.chooseProject()
+	user := w.getOwner(project)
+	for _, collection := range collections {
+		if owner := w.getOwner(collection); owner != user && w.drawChance(70) {
+			w.runOperation(w.newTransfer(owner, collection), "")
+			w.runOperation(w.newPublish(user, collection, "--move", "--confirm-deletions"), "")
+		}
+		w.runOperation(w.newProjectAdd(user, project, collection, w.choosePath(), "content", ""), "")
+	}
+	o := w.newProjectProtect(user, project, "--every", "366d")
+	o.finish = func() { w.cancelJobs(user) }
+	return o
 }
 
 // cancelJobs ends the jobs of user, so that none takes effect in a later step.
 func (w *world) cancelJobs(user string) {
 	profile := w.getProfile(user)
 	listing := w.runRecorded(w.t.Context(), profile, "job", "list")
-	for attempt := 0; listing.ExitCode == 4 && attempt < 5 && !bytes.Contains(listing.Stderr, []byte("federation version")); attempt++ {
+	for attempt := 0; listing.ExitCode == exitUnavailable && attempt < 5 && !bytes.Contains(listing.Stderr, []byte("federation version")); attempt++ {
 		listing = w.runRecorded(w.t.Context(), profile, "job", "list")
 	}
 	if bytes.Contains(listing.Stderr, []byte("disabled")) {

@@ -1,6 +1,7 @@
 package system
 
 import (
+	"cmp"
 	"maps"
 	"path"
 	"slices"
@@ -30,13 +31,18 @@ func init() {
 	registerAction("project create", 1, func(w *world) *operation {
 		return w.newProjectCreate(chooseOne(w, owners...), chooseOne(w, projects[2:]...))
 	}, "project create")
+	registerAction("project create and add", 1, func(w *world) *operation {
+		collection, project := w.chooseCollection(), chooseOne(w, projects[2:]...)
+		w.runOperation(w.newProjectCreate(w.getOwner(collection), project), "")
+		return w.newProjectAdd(w.getOwner(collection), project, collection, "", "content", "")
+	})
 	registerAction("project add", 12, buildProjectAdd, "project add")
 	registerAction("project add --confirm-withheld", 2, buildWithheldConfirmation)
 	registerAction("project update", 6, func(w *world) *operation {
 		project := w.chooseProject()
 		user := w.chooseContributor(project)
 		w.editTreeRandomly(w.chooseCollectionOf(user))
-		return w.newProjectUpdate(user, project, chooseOne(w, "content", "content", "keep"))
+		return w.newProjectUpdate(user, project, chooseOne(w, "content", "content", "content", "keep", ""))
 	}, "project update")
 	registerAction("project update --no-scan", 1, func(w *world) *operation {
 		project := w.chooseProject()
@@ -56,7 +62,9 @@ func init() {
 		return o
 	})
 	registerAction("project remove", 7, func(w *world) *operation {
-		item := chooseOne(w, w.state.listFacts(kindItem)...)
+		items := w.state.listFacts(kindItem)
+		links := slices.DeleteFunc(slices.Clone(items), func(item fact) bool { return !strings.HasPrefix(w.state[item], linkPrefix) })
+		item := chooseOne(w, chooseOne(w, items...), cmp.Or(chooseOne(w, links...), chooseOne(w, items...)))
 		if item.path == "" {
 			return nil
 		}
@@ -82,7 +90,7 @@ func (w *world) chooseProject() (project string) {
 
 // chooseContributor returns a manager of project, or the result of chooseActor.
 func (w *world) chooseContributor(project string) string {
-	if other := getOtherOwner(w.getOwner(project)); w.drawChance(40) && w.state[newPathFact(kindGrant, project, other)] == "manager" {
+	if other := getOtherOwner(w.getOwner(project)); w.drawChance(40) && w.state.requireRole(other, project, "manager") == mustSucceed {
 		return other
 	}
 	return w.chooseActor(project)
@@ -124,6 +132,21 @@ func (i itemSet) forgetLeaves(leaves ...string) {
 	}
 }
 
+// forgetChangedType makes the items at variablePath unknown if a link there may replace a directory, or the reverse.
+func (w *world) forgetChangedType(items itemSet) (mayHaveChanged bool) {
+	leaves := listLeaves(variablePath)
+	wasDirectory := slices.ContainsFunc(nestedPaths, func(leaf string) bool { return len(w.listPastVersions(items.collection, leaf)) > 0 })
+	if !wasDirectory || !slices.ContainsFunc(leaves, func(leaf string) bool { return items.getValue(kindItem, leaf)+items.getValue(kindRule, leaf) != "" }) {
+		return false
+	}
+	for _, leaf := range leaves {
+		if !strings.HasPrefix(items.getValue(kindRule, leaf), ruleRemoved) {
+			items.forgetLeaves(leaf)
+		}
+	}
+	return true
+}
+
 // pinTargets applies --links content. The targets of requiredLinks must be pinned, and those of optionalLinks may be.
 func (i itemSet) pinTargets(files tree, requiredLinks, optionalLinks []string) {
 	var required []string
@@ -142,6 +165,11 @@ func (i itemSet) pinTargets(files tree, requiredLinks, optionalLinks []string) {
 		} else {
 			required = append(required, closure...)
 			i.setValue(kindFollowed, link, files[link])
+			for _, member := range chain[1:] {
+				if i.getValue(kindRule, member) != "" && !slices.Contains([]string{files[member], unknown, ""}, i.getValue(kindItem, member)) {
+					i.setValue(kindFollowed, member, files[member]) // The chain pins a new text of a link that was added itself.
+				}
+			}
 		}
 	}
 	// A chain may continue with a pinned text.
@@ -208,6 +236,12 @@ func buildProjectAdd(w *world) *operation {
 	user := w.chooseContributor(project)
 	collection := w.chooseCollectionOf(user)
 	w.editTreeRandomly(collection)
+	if owner := w.getOwner(collection); w.drawChance(10) && w.state.isScanned(collection) && w.state.requireOwner(owner, collection) == mustSucceed {
+		w.runOperation(w.newPublish(owner, collection), "")
+		o := w.newProjectAdd(user, project, collection, w.choosePath(), chooseOne(w, "content", "keep"), "")
+		o.arguments, o.buildLaterRun = append(o.arguments, "--no-scan"), nil
+		return o
+	}
 	if w.drawChance(15) {
 		return w.newProjectAdd(user, project, collection, w.choosePath(), "keep", chooseOne(w, w.state.listSnapshots(collection)...))
 	}
@@ -239,7 +273,7 @@ func (w *world) newProjectAdd(user, project, collection, subtree, linkMode, snap
 	}
 	if snapshotID != "" {
 		rule, o.arguments = rulePinned, append(o.arguments, "--snapshot", snapshotID)
-	} else if slices.Contains(leafPaths, subtree) {
+	} else if w.trees[collection].isLeaf(subtree) {
 		rule = ruleName
 	}
 	o.apply = func(s state) verdict {
@@ -256,6 +290,7 @@ func (w *world) newProjectAdd(user, project, collection, subtree, linkMode, snap
 			}
 			return max(result, mayFail)
 		}
+		mayChangeType, earlierItem := w.forgetChangedType(items), items.getValue(kindItem, o.changedLeaf)
 		added := items.addLeaves(files, subtree, rule)
 		if linkMode == "content" {
 			isRemovedOrPinned := func(leaf string) bool {
@@ -268,7 +303,13 @@ func (w *world) newProjectAdd(user, project, collection, subtree, linkMode, snap
 			return mustFail
 		}
 		items.releaseTargets()
-		return max(result, mayFailIf(linkMode == "" || snapshotID != "" || len(added) == 0))
+		if o.changedLeaf != "" && earlierItem != files[o.changedLeaf] {
+			items.setValue(kindItem, o.changedLeaf, unknown)
+		}
+		return max(result, mayFailIf(linkMode == "" || snapshotID != "" || len(added) == 0 || mayChangeType))
+	}
+	if snapshotID == "" {
+		w.addLaterRun(o, collection, subtree, func() *operation { return w.newProjectAdd(user, project, collection, subtree, linkMode, "") })
 	}
 	o.buildOpposite = func() *operation { return w.newProjectRemove(project, collection, w.chooseOverlappingPath(subtree)) }
 	return o
@@ -298,14 +339,21 @@ func (i itemSet) addLeaves(files tree, subtree, rule string) (added []string) {
 	return added
 }
 
+// newProjectUpdate omits --links if linkMode is empty.
 func (w *world) newProjectUpdate(user, project, linkMode string) *operation {
-	o := w.newUserOperation(user, append([]string{project}, collections...), "project", "update", project, "--links", linkMode, "--owned-only")
+	o := w.newUserOperation(user, append([]string{project}, collections...), "project", "update", project, "--owned-only")
+	if linkMode != "" {
+		o.arguments = append(o.arguments, "--links", linkMode)
+	}
 	o.apply = func(s state) verdict {
+		result := mayFailIf(!w.hasEpisodes() || linkMode == "" || len(s.listItemVersions(project)) == 0)
 		for _, collection := range collections {
 			items, files := itemSet{s, project, collection}, w.getIndexedTree(s, collection)
 			if s.requireOwner(user, collection) == mustFail {
 				continue
 			}
+			mayRefuseTarget := linkMode == "content" && len(items.listLeavesWithRule("", ruleMirror, ruleName)) < len(leafPaths)
+			result = max(result, mayFailIf(w.forgetChangedType(items) || mayRefuseTarget || !s.isScanned(collection)))
 			var changed []string
 			for _, leaf := range leafPaths {
 				switch item, rule := items.getValue(kindItem, leaf), items.getValue(kindRule, leaf); {
@@ -327,10 +375,12 @@ func (w *world) newProjectUpdate(user, project, linkMode string) *operation {
 			}
 			if linkMode == "content" {
 				items.pinTargets(files, changed, slices.Collect(maps.Keys(items.getTree())))
+			} else if linkMode == "" && items.lacksTarget(files, changed) {
+				return mustFail
 			}
 			items.releaseTargets()
 		}
-		return max(mayFail, s.requireRole(user, project, "manager"), s.requireValue(newFact(kindFrozen, project), ""))
+		return max(result, s.requireRole(user, project, "manager"), s.requireValue(newFact(kindFrozen, project), ""))
 	}
 	o.buildOpposite = func() *operation { return w.newProjectRemove(project, w.chooseCollectionOf(user), w.choosePath()) }
 	return o

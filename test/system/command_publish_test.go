@@ -79,9 +79,15 @@ func (w *world) newPublish(user, collection string, flags ...string) *operation 
 		s[publisher] = user
 		delete(s, newFact(kindUnpublished, collection))
 		if isNarrowing {
+			w.narrowedLeaves[collection] = leafPaths
 			s.restrictLeaves(collection, leafPaths)
 		}
 		return result
+	}
+	o.checkResult = func() {
+		if o.result.ExitCode == 0 {
+			w.checkIndex(collection, leafPaths)
+		}
 	}
 	o.buildOpposite = func() *operation {
 		switch {

@@ -2,12 +2,11 @@ package system
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/fedstore/fedstore/internal/dev/sim"
 )
 
 // kindFormer has, for a name and kindDisabled or kindUnpublished as the path, whether that fact was ever set.
@@ -15,9 +14,14 @@ const kindFormer = "former"
 
 // savedBackup is a backup file with the model of its time.
 type savedBackup struct {
-	path        string
-	state       state
-	lastMoveIDs map[string]int
+	path         string
+	state        state
+	creationTime time.Time
+	// These have the values of the world's fields at that time.
+	lastMoveIDs, renewalIDs          map[string]int
+	procedureID, revokedProfileCount int
+	mayHaveLostStripes               bool
+	stripeIDs                        []uint64
 	// copies has the listed copies, and retained those that were referenced at all times since.
 	copies   map[fileVersion]listedEntry
 	retained []fileVersion
@@ -38,12 +42,27 @@ func init() {
 		w.releasePreservedFragments()
 		return nil
 	}, "stripe approve-release")
+	registerAction("repeat a narrowing", 1, buildRepeatedNarrowing)
+	registerAction("erase a path", 0, func(w *world) *operation {
+		collection := w.chooseCollection()
+		w.runOperation(w.newUnprotect(w.getOwner(collection), collection, chooseOne(w, directories...)), "")
+		actions["expire releases"].build(w)
+		return w.newCompaction(collection)
+	})
+	registerAction("share widely", 0, shareWidely)
+	registerAction("protect everything", 0, func(w *world) *operation {
+		collection := w.chooseCollection()
+		w.editTree(collection)
+		return w.newProtect(w.getOwner(collection), collection, "")
+	})
 	registerProcedure("core recover", buildRecovery, "core recover")
 }
 
 func (w *world) takeBackup(site string) {
 	backup := savedBackup{path: w.allocatePath("backup"), state: maps.Clone(w.state), copies: w.copies, retained: w.state.listReferencedVersions()}
-	backup.lastMoveIDs = maps.Clone(w.lastMoveIDs)
+	backup.lastMoveIDs, backup.renewalIDs, backup.procedureID = maps.Clone(w.lastMoveIDs), maps.Clone(w.renewalIDs), w.lastProcedureID
+	backup.creationTime, backup.mayHaveLostStripes, backup.stripeIDs = time.Now(), w.mayHaveLostStripes, w.listStripeIDs()
+	backup.revokedProfileCount = len(w.revokedProfiles)
 	w.repeatUntilSuccess(w.GetAdminProfile(site), "core", "backup", backup.path)
 	w.backups = append(w.backups, backup)
 }
@@ -63,33 +82,58 @@ func (w *world) releasePreservedFragments() {
 
 // buildRestore restores a backup at one site, with or without the later metadata. It returns the last confirmation.
 func buildRestore(w *world) *operation {
-	sites, restoringSite := w.listSites(), w.chooseSite()
 	if len(w.backups) == 0 {
 		w.takeBackup(w.chooseSite())
 	}
 	if !w.state.hasVersion4() {
 		w.activateVersion4() // The backup stays one of version 3.
 	}
-	index := w.random.IntN(len(w.backups))
-	if w.drawChance(40) {
+	if w.drawChance(30) {
 		// A narrowing or a compaction replaces stripes that the backup names.
 		collection := w.chooseCollection()
+		w.releasePreservedFragments()
 		w.runOperation(w.newProtect(w.getOwner(collection), collection, chooseOne(w, filePaths...), "--region", narrowRegion), "")
 		w.runOperation(w.newCompaction(collection), "")
 	}
+	index := chooseOne(w, len(w.backups)-1, len(w.backups)-1, w.random.IntN(len(w.backups)))
+	isReverting := w.backups[index].isOfAncestor || w.drawChance(70)
+	if isReverting && w.drawChance(20) {
+		return w.undoMistakenRestore(index)
+	}
 	backup := w.backups[index]
-	arguments := []string{"core", "restore", backup.path, "--config", w.getConfigPath(restoringSite, "core")}
-	if backup.isOfAncestor || w.drawChance(60) {
-		arguments = append(arguments, "--source-only", "--allow-data-loss")
-		w.state, w.mayHaveLostStripes = w.revertState(backup), true
+	if isReverting {
 		w.backups = w.backups[:index+1]
-	} else if w.hasLostStripes() {
-		arguments = append(arguments, "--allow-data-loss")
+	}
+	return w.restoreBackup(backup, isReverting, w.hasStripes(backup.stripeIDs))
+}
+
+// undoMistakenRestore restores a backup, and after one command the state before that. The stores have preserved its stripes.
+func (w *world) undoMistakenRestore(index int) *operation {
+	w.takeBackup(w.chooseSite())
+	mistaken, later := w.backups[index], w.backups[len(w.backups)-1]
+	w.backups = w.backups[:index+1]
+	w.runOperation(w.restoreBackup(mistaken, true, w.hasStripes(mistaken.stripeIDs)), "")
+	// The profiles that only the mistaken restore has ended may work again.
+	w.revokedProfiles = w.revokedProfiles[:later.revokedProfileCount]
+	w.runOperation(actions[chooseOne(w, "protect everything", "protect everything", "user revoke-credentials")].build(w), "")
+	return w.restoreBackup(later, true, true)
+}
+
+// restoreBackup returns the last confirmation. hasStripes means that the stores have every stripe of backup.
+func (w *world) restoreBackup(backup savedBackup, isReverting, hasStripes bool) *operation {
+	r := w.drawRestoration(backup, isReverting)
+	credentials := w.predictCredentials(r)
+	if w.restoreCores(r); isReverting {
+		if hasStripes {
+			backup.retained = backup.state.listReferencedVersions()
+		}
+		w.state, w.mayHaveLostStripes = w.revertState(backup), backup.mayHaveLostStripes || !hasStripes
+		clear(w.earliestDeletions)
 	}
 	for index := range w.backups {
 		w.backups[index].isOfAncestor = true
 	}
-	w.restoreCores(restoringSite, arguments)
+	w.lastRestoreID = fmt.Sprint("-", w.allocateID())
 	// A restore cancels the pending releases and prunes.
 	for _, collection := range collections {
 		w.forgetReleases(w.state, collection, "")
@@ -98,33 +142,77 @@ func buildRestore(w *world) *operation {
 	maps.DeleteFunc(w.state, func(key fact, _ string) bool {
 		return key.kind == kindRecorded && w.state[newPathFact(kindSnapshot, key.name, key.path)] != isSet
 	})
-	return w.confirmRestore(sites)
+	return w.confirmRestore(r.backup, credentials)
 }
 
-// restoreCores erases the metadata of a majority, runs the restore while the other cores survive, and resets those.
-func (w *world) restoreCores(restoringSite string, arguments []string) {
-	const survivorCount = 2
-	others := slices.DeleteFunc(w.listSites(), func(site string) bool { return site == restoringSite })
-	w.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	resetCores := func(sites ...string) {
-		for _, site := range sites {
-			w.killTarget(site + "-core")
-			w.repeatUntilSuccess(w.GetAdminProfile(site), "core", "reset", "--config", w.getConfigPath(site, "core"))
+// drawRestoration may also leave the restoring core behind the others.
+func (w *world) drawRestoration(backup savedBackup, isReverting bool) restoration {
+	r := restoration{backup: backup, isReverting: isReverting, destroysReplicas: isReverting && w.drawChance(40)}
+	if !r.destroysReplicas {
+		r.survivorCount = chooseOne(w, 0, 1, 2, 2)
+	}
+	// A backup may lack a site that has joined, or have an earlier admission of it.
+	r.site = chooseOne(w, slices.DeleteFunc(w.listSites(), func(site string) bool { return site == joiningSite })...)
+	if site := chooseOne(w, spareSites...); site != r.site && w.drawChance(20) {
+		r.absentSite = site
+	} else if !r.isReverting && slices.Contains(spareSites, r.site) && r.survivorCount > 0 {
+		w.recordEvent("  the core of %s stops", r.site)
+		w.killTarget(r.site + "-core")
+		if change := actions[chooseOne(w, "revoke", "project remove", "project add", "protect")].build(w); change != nil {
+			w.runOperation(change, "")
 		}
 	}
-	startCores := func(sites ...string) {
-		for _, site := range sites {
-			w.startTarget(site + "-core")
+	return r
+}
+
+// predictCredentials returns whether the profile of each user works after r. One that followed the restored state is refused.
+func (w *world) predictCredentials(r restoration) map[string]verdict {
+	credentials := map[string]verdict{}
+	for _, user := range users {
+		if credentials[user] = w.state.requireValue(newFact(kindRevoked, user), ""); r.isReverting && r.backup.renewalIDs[user] != w.renewalIDs[user] {
+			credentials[user] = mustFail
 		}
 	}
-	resetCores(append([]string{restoringSite}, others[survivorCount:]...)...)
-	time.Sleep(lateEffectDelay)
-	startCores(others...)
-	time.Sleep(time.Second)
-	w.repeatUntilSuccess(w.GetAdminProfile(restoringSite), arguments...)
-	startCores(restoringSite)
-	resetCores(others[:survivorCount]...)
-	startCores(others...)
+	return credentials
+}
+
+// buildRepeatedNarrowing requires that an owner can complete a narrowing, as the runbook asks after a restore.
+func buildRepeatedNarrowing(w *world) *operation {
+	rule := chooseOne(w, slices.DeleteFunc(w.state.listFacts(kindRestricted), func(key fact) bool {
+		return key.detail != "" || w.state[key] != isSet || !slices.Contains(filePaths, key.path) || w.trees[key.name][key.path] == "" || key.path == excludedPath
+	})...)
+	owner := w.getOwner(rule.name)
+	if rule.name == "" || w.mayHaveLostStripes || !w.state.isScanned(rule.name) || w.state.requireOwner(owner, rule.name) != mustSucceed || w.mayHaveRegionConflict(rule.name) {
+		return nil
+	}
+	o := w.newProtect(owner, rule.name, rule.path, "--region", narrowRegion)
+	if restore := w.getStatus().Restore; restore != nil && restore.PreservedCount > 0 {
+		early := w.newProtect(owner, rule.name, rule.path, "--region", narrowRegion, "--timeout", "3s")
+		w.runOperation(early, "")
+		w.requireThat(early.result.ExitCode != 0, "a narrowing has succeeded while the stores preserve fragments")
+	}
+	w.releasePreservedFragments()
+	o.finish = func() {
+		if o.result.ExitCode == exitUnavailable && !o.isFaulted {
+			o.result = w.repeatUntilSuccess(o.profile, o.arguments...)
+		}
+	}
+	return o
+}
+
+// shareWidely gives a restore one object of each kind: a group that manages a project, its member's guest, a collection's
+// grant, an archive, and a project's copies.
+func shareWidely(w *world) *operation {
+	owner, member, group, collection, project := owners[1], owners[0], groups[0], collections[1], projects[1]
+	for _, o := range []*operation{
+		w.newGroupCreate(owner, group), w.newGroupAdd(owner, group, member), w.newGrant(owner, project, group, "manager"),
+		w.newTagWithOption(owner, project, tags[0], true), w.newGuest(member, project, tags[0]), w.newSnapshotGrant(owner, collection, users[2], true),
+	} {
+		w.executeOperation(w.t.Context(), o, nil)
+		w.requireThat(o.result.ExitCode == 0, "the command has failed without a fault")
+		w.state = mergeStates(w.listCandidates(execution{orders: [][]*operation{{o}}}))
+	}
+	return w.newArchive(owner, collection, chooseOne(w, archivedPaths...))
 }
 
 // revertState returns the state of backup, with what decides who may confirm, and with the agents' records.
@@ -164,7 +252,7 @@ func (w *world) revertState(backup savedBackup) state {
 		if grant := newPathFact(kindGrant, key.name, getOtherOwner(reverted[key])); reverted[grant] != "" && current[newFact(kindTransferred, key.name)] != "" {
 			reverted[grant] = unknown
 		}
-		reverted[key] = current[key]
+		reverted[key] = cmp.Or(current[key], reverted[key])
 	}
 	reverted.revertDeletions(current, backup.state)
 	for _, guest := range reverted.listFacts(kindGuest) {
@@ -183,46 +271,6 @@ func (w *world) revertState(backup savedBackup) state {
 		}
 	}
 	return reverted
-}
-
-// confirmRestore requires that each read is refused until its site, collection and project are confirmed.
-func (w *world) confirmRestore(sites []string) *operation {
-	withoutAccess := maps.Clone(w.state)
-	maps.DeleteFunc(withoutAccess, func(key fact, _ string) bool {
-		return slices.Contains([]string{kindGrant, kindSnapshotGrant, kindListed, kindGuest}, key.kind)
-	})
-	withoutGrants := maps.Clone(withoutAccess)
-	maps.DeleteFunc(withoutAccess, func(key fact, _ string) bool { return key.kind == kindOwner })
-	time.Sleep(lateEffectDelay)
-	w.checkEndedAccess(withoutAccess, nil)
-	for _, site := range sites {
-		w.repeatUntilSuccess(w.GetAdminProfile(site), "restore", "confirm", "--config", w.getConfigPath(site, "gateway"))
-	}
-	time.Sleep(agentStartDelay)
-	w.checkEndedAccess(withoutGrants, nil)
-	for _, user := range users {
-		if w.state[newFact(kindExpelled, getSite(user))] != "" {
-			continue
-		}
-		disabled, isDisabled := newFact(kindDisabled, user), w.isUserDisabled(user)
-		w.requireThat(w.state.allowsValue(disabled, formatFlag(isDisabled)), "after the restore, %s is disabled: %t", user, isDisabled)
-		if enable := w.newUserChange(user, "enable", "--keep-credentials"); isDisabled {
-			w.repeatUntilSuccess(enable.profile, enable.arguments...)
-			time.Sleep(replicationDelay)
-		}
-		// Credentials that were authorized after the restored index are invalid.
-		if result, _ := w.runQuery(w.getProfile(user), "ls"); result.ExitCode != 0 {
-			w.renewCredentials(user)
-		}
-		delete(w.state, disabled)
-		delete(w.state, newFact(kindRevoked, user))
-	}
-	w.updateObligations()
-	lastOwner := chooseOne(w, owners...)
-	w.repeatUntilSuccess(w.getProfile(getOtherOwner(lastOwner)), "restore", "confirm", "--keep-sharing")
-	confirmation := w.newProcedure(getSite(lastOwner), []string{"restore", "confirm", "--keep-sharing"}, func(sim.CommandResult) {})
-	confirmation.profile = w.getProfile(lastOwner)
-	return confirmation
 }
 
 // buildRecovery restarts a bare majority of the cores, which then wait for the other voters.

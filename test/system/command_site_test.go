@@ -2,17 +2,24 @@ package system
 
 import (
 	"fmt"
+	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+	"github.com/fedstore/fedstore/test/virtual"
 )
 
 // kindExpelled is set for a SITE whose certificates are all refused.
 const kindExpelled = "expelled"
+
+// joiningSite follows the siteCount initial sites.
+const joiningSite = "site08"
 
 func init() {
 	registerAction("site set", 1, func(w *world) *operation { return w.newPledgeChange(w.chooseSite()) }, "site set")
@@ -107,7 +114,7 @@ func buildSiteJoin(w *world) *operation {
 	if len(w.regions) > siteCount {
 		return nil
 	}
-	site := sim.SiteTopology{Name: fmt.Sprintf("site%02d", siteCount+1), Regions: []string{wideRegion}, DiskCount: new(3)}
+	site := sim.SiteTopology{Name: joiningSite, Regions: []string{wideRegion}, DiskCount: new(3)}
 	require.NoError(w.t, w.AddSite(w.t.Context(), site))
 	w.recordEvent("  %s has joined", site.Name)
 	w.killTarget(site.Name + "-agent")
@@ -115,6 +122,31 @@ func buildSiteJoin(w *world) *operation {
 	w.state[newFact(kindSite, site.Name)], w.state[newFact(kindPledge, site.Name)] = "up", fmt.Sprint(100<<30)
 	w.waitUntilHealthy()
 	return w.newPledgeChange(site.Name)
+}
+
+// readmitSite repeats the `site join` of site, with the same disks and a new invitation.
+func (w *world) readmitSite(site string) {
+	var arguments []string
+	for _, line := range virtual.ListSuccessfulCommands(w.Federation) {
+		if _, flags, found := strings.Cut(line, "site join --token-file "); found && strings.Contains(line, w.GetAdminProfile(site)) {
+			arguments = strings.Fields(flags)[1:]
+		}
+	}
+	tokenPath := w.saveToken(w.repeatUntilSuccess(w.GetAdminProfile(approvingSites[0]), "site", "invite", site))
+	require.NoError(w.t, os.RemoveAll(w.GetAdminProfile(site)))
+	request := w.repeatUntilSuccess(w.GetAdminProfile(site), append([]string{"site", "join", "--token-file", tokenPath}, arguments...)...)
+	for _, approver := range approvingSites[1:] {
+		w.repeatUntilSuccess(w.GetAdminProfile(approver), "site", "approve", w.getRequestID(request))
+	}
+	w.killTarget(site)
+	w.startSite(site)
+	w.waitUntil(func() error { return w.checkSiteState(site, "up") })
+}
+
+func (w *world) getRequestID(result sim.CommandResult) string {
+	return simtest.DecodeLines[struct {
+		RequestID string `json:"request_id"`
+	}](w.t, result)[0].RequestID
 }
 
 // approveRequest approves at a key threshold of sites.

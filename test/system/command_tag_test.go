@@ -1,6 +1,7 @@
 package system
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 )
@@ -10,7 +11,8 @@ var tags = []string{"v1", "v2", "v3", "v4"}
 func init() {
 	registerAction("project tag", 4, func(w *world) *operation {
 		project := w.chooseProject()
-		return w.newTag(w.chooseActor(project), project, chooseOne(w, tags...))
+		_, existing, _ := strings.Cut(chooseOne(w, w.state.listVersions(project)...), "@")
+		return w.newTag(w.chooseActor(project), project, cmp.Or(chooseOne(w, existing, ""), chooseOne(w, tags...)))
 	}, "project tag")
 	registerAction("project tag --delete", 2, func(w *world) *operation {
 		tag := chooseOne(w, w.state.listFacts(kindTag)...)
@@ -24,7 +26,7 @@ func init() {
 		project, allowsUnprotected := chooseOne(w, existing[min(1, len(existing)-1):]...), w.drawChance(50)
 		o := w.newUserOperation(w.chooseActor(project), []string{project}, "project", "freeze", project, fmt.Sprint("--allow-unprotected=", allowsUnprotected))
 		o.apply = func(s state) verdict {
-			w.holdItems(s, project, allowsUnprotected || s[newFact(kindFrozen, project)] != "")
+			w.holdItems(s, project, allowsUnprotected)
 			s[newFact(kindFrozen, project)] = isSet
 			return max(mayFail, s.requireOwner(o.user, project))
 		}
@@ -100,6 +102,7 @@ func (w *world) newTagWithOption(user, project, tag string, allowsUnprotected bo
 		existence, manifest := newPathFact(kindTag, project, tag), newPathFact(kindManifest, project, tag)
 		switch description := s.describeManifest(project); s[existence] {
 		case isSet:
+			w.holdItems(s, version, allowsUnprotected)
 			return result // A tag never moves.
 		case unknown:
 			for _, collection := range collections {

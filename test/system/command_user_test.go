@@ -98,7 +98,7 @@ func (w *world) renewRevokedUsers() (hasRenewed bool) {
 
 func (w *world) renewCredentials(user string) {
 	addition, site, profile := w.newUserChange(user, "add", "--existing"), getSite(user), w.getProfile(user)
-	w.revokedProfiles = append(w.revokedProfiles, w.copyProfile(site, profile))
+	w.revokedProfiles, w.renewalIDs[user] = append(w.revokedProfiles, w.copyProfile(site, profile)), w.allocateID()
 	w.repeatUntilSuccess(profile, "login", "--replace", "--token-file", w.saveToken(w.repeatUntilSuccess(addition.profile, addition.arguments...)))
 	if !slices.Contains(owners, user) {
 		return

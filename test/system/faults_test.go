@@ -39,9 +39,11 @@ var faults = map[string]fault{
 	"lost site":     {1, executeWithLostSite},
 }
 
-// buildInterference returns the opposite of first, a command that ends its user's authority, or any other.
+// buildInterference returns a later run of first, its opposite, a command that ends its user's authority, or any other.
 func (w *world) buildInterference(first *operation) (second *operation, isOpposite bool) {
 	switch {
+	case first.buildLaterRun != nil && w.drawChance(25):
+		return first.buildLaterRun(), false
 	case first.buildOpposite != nil && (first.user == "" || w.position > 0 || w.drawChance(65)):
 		return first.buildOpposite(), true
 	case first.user != "" && w.drawChance(50):

@@ -15,14 +15,18 @@ func (w *world) checkInvariants(names []string) {
 	w.checkEndedAccess(w.state, names)
 	w.checkGuests(w.state, names, true)
 	w.checkCopies()
-	w.checkFragments()
+	if w.checkFragments(); w.drawChance(10) {
+		w.checkAudit(chooseOne(w, w.reads...))
+	}
 	for _, name := range slices.Concat(collections, projects) {
 		if w.state.requireOwner(w.getOwner(name), name) != mustSucceed || len(names) > 0 && !slices.Contains(names, name) {
 			continue
 		}
 		if slices.Contains(projects, name) {
 			w.checkLinkTargets(name)
-			w.checkProjectBytes(chooseOne(w, w.state.listVersions(name)...))
+			if w.checkProjectBytes(chooseOne(w, w.state.listVersions(name)...)); w.drawChance(25) {
+				w.checkProjectView(name)
+			}
 		} else if ids := w.state.listSnapshots(name); len(ids) > 0 {
 			w.checkSnapshotBytes(name, chooseOne(w, ids[len(ids)-1], chooseOne(w, ids...)))
 		}
@@ -124,6 +128,18 @@ func (w *world) checkLinkTargets(project string) {
 
 func (w *world) checkCopies() {
 	violations := w.listCopyViolations(w.state)
+	for _, held := range w.state.listFacts(kindHeld) {
+		version := w.state.getItemVersion(held)
+		if _, found := w.copies[version]; !found && w.indexes[version.collection] != nil {
+			violations = append(violations, fmt.Sprintf("%s holds %v, which has no copy", held.name, version))
+		}
+	}
+	for collection, index := range w.indexes {
+		if index[excludedPath] != "" && w.state[newFact(kindExcluded, collection)] == isSet && w.state.isScanned(collection) ||
+			len(index) > 0 && w.state[newFact(kindUnpublished, collection)] == isSet {
+			violations = append(violations, fmt.Sprintf("%s lists excluded or unpublished files: %v", collection, index))
+		}
+	}
 	w.requireThat(len(violations) == 0, "%s", strings.Join(violations, "\n"))
 }
 
@@ -133,8 +149,11 @@ func (w *world) listCopyViolations(s state) (violations []string) {
 		if release := s[version.getFact(kindReleased)]; release != "" && release != unknown && listed.DeleteAfter == "" {
 			violations = append(violations, fmt.Sprintf("%v was released, but has no delete_after", version))
 		}
-		if s.isRestricted(version) && listed.Region != narrowRegion {
-			violations = append(violations, fmt.Sprintf("%v is in the region %q, expected %q", version, listed.Region, narrowRegion))
+		if s[version.getFact(kindRetained)] == isSet && listed.RetainUntil == "" && !w.mayHaveLostStripes {
+			violations = append(violations, fmt.Sprintf("%v is retained, but has no retain_until", version))
+		}
+		if region := s.getRequiredRegion(version); region != "" && listed.Region != region {
+			violations = append(violations, fmt.Sprintf("%v is in the region %q, expected %q", version, listed.Region, region))
 		}
 	}
 	for _, version := range s.listReferencedVersions() {
@@ -178,11 +197,13 @@ func (w *world) fetchDurable(user string, target ...string) (string, error) {
 }
 
 func (w *world) checkSnapshotBytes(collection, id string) {
-	outputDirectory, err := w.fetchDurable(w.chooseSnapshotReader(collection), collection+":", "--snapshot", id)
+	reader, startTime := w.chooseSnapshotReader(collection), time.Now()
+	outputDirectory, err := w.fetchDurable(reader, collection+":", "--snapshot", id)
 	defer os.RemoveAll(outputDirectory)
 	actual := readTree(outputDirectory)
+	w.recordRead(reader, collection, collection, actual, startTime)
 	for leaf, expected := range w.state.getSnapshotTree(collection, id) {
-		mayBeDeleted := w.state[fileVersion{collection, leaf, expected}.getFact(kindReleased)] != ""
+		mayBeDeleted := w.state.mayBeDeleted(fileVersion{collection, leaf, expected}, time.Now())
 		w.requireThat(actual[leaf] == expected || expected == unknown || mayBeDeleted && actual[leaf] == "",
 			"snapshot %s of %s has %q at %s, expected %q: %v", id, collection, actual[leaf], leaf, expected, err)
 	}
@@ -193,11 +214,12 @@ func (w *world) checkProjectBytes(version string) {
 	readers := slices.DeleteFunc(slices.Clone(users), func(user string) bool {
 		return w.state.requireRole(user, strings.Split(version, "@")[0], "reader", "manager") != mustSucceed
 	})
-	reader := chooseOne(w, readers...)
+	reader, startTime := chooseOne(w, readers...), time.Now()
 	outputDirectory, err := w.fetchDurable(reader, formatTarget(version, "")...)
 	defer os.RemoveAll(outputDirectory)
 	for _, collection := range collections {
 		items, actual := itemSet{w.state, version, collection}, readTree(filepath.Join(outputDirectory, collection))
+		w.recordRead(reader, strings.Split(version, "@")[0], collection, actual, startTime)
 		for _, leaf := range leafPaths {
 			expected := items.getValue(kindItem, leaf)
 			w.requireThat(actual[leaf] == expected || actual[leaf] == "" && items.getValue(kindHeld, leaf) != expected,

@@ -16,7 +16,7 @@ const (
 	kindKept       = "kept"       // a fileVersion that a project's protect has saved
 	kindReleased   = "released"   // a fileVersion: the earliest time at which it may be deleted
 	kindHeld       = "held"       // as kindItem: the content, if it must have a copy
-	kindRestricted = "restricted" // COLLECTION, PATH, or a fileVersion: its copies are in narrowRegion
+	kindRestricted = "restricted" // COLLECTION, PATH, or a fileVersion: its copies are in narrowRegion, or in the region of the value
 	kindRetained   = "retained"   // COLLECTION, ID, or a fileVersion: it is under --retain-until
 )
 
@@ -87,9 +87,15 @@ func (s state) mayBeDeleted(version fileVersion, instant time.Time) bool {
 	return release != "" && (err != nil || !instant.Before(deletionTime))
 }
 
-func (s state) isRestricted(version fileVersion) bool {
-	own := s[version.getFact(kindRestricted)]
-	return own == isSet || own == "" && s[newPathFact(kindRestricted, version.collection, version.path)] == isSet
+// getRequiredRegion returns the region that the copy of version must have, or "".
+func (s state) getRequiredRegion(version fileVersion) string {
+	switch own := s[version.getFact(kindRestricted)]; {
+	case own == isSet || own == "" && s[newPathFact(kindRestricted, version.collection, version.path)] == isSet:
+		return narrowRegion
+	case own == "" && isWithin(version.path, otherRegionDirectory) && s[newPathFact(kindRestricted, version.collection, otherRegionDirectory)] == otherRegion:
+		return otherRegion
+	}
+	return ""
 }
 
 // isImmutable reports whether version may be a tag or a frozen project.

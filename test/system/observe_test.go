@@ -26,15 +26,16 @@ const (
 	kindItem        = "item"        // PROJECT or PROJECT@TAG, COLLECTION/PATH: the content, unless it is withdrawn
 )
 
-const exitDenied = 3
+const exitDenied, exitUnavailable = 3, 4
 
 func newFact(kind, name string) fact           { return fact{kind: kind, name: name} }
 func newPathFact(kind, name, path string) fact { return fact{kind: kind, name: name, path: path} }
 
 type listedEntry struct {
-	Path, Type, Hash, Region     string
-	Durable, Withdrawn, Archived bool
-	DeleteAfter                  string `json:"delete_after"`
+	Path, Type, Hash, Region, State        string
+	Durable, Withdrawn, Archived, Unstable bool
+	DeleteAfter                            string `json:"delete_after"`
+	RetainUntil                            string `json:"retain_until"`
 }
 
 type federationStatus struct {
@@ -44,10 +45,13 @@ type federationStatus struct {
 	WriteRefusal      string   `json:"durable_write_refusal"`
 	FederationVersion int      `json:"federation_version"`
 	Mismatches        []any
-	Restore           *struct{ ID json.RawMessage }
-	Stripes           struct{ Degraded, Unreadable, Unconfirmed int }
-	Warnings          []struct{ Kind, Node, Message string }
-	Sites             []struct {
+	Restore           *struct {
+		ID             json.RawMessage
+		PreservedCount int `json:"preserved_count"`
+	}
+	Stripes  struct{ Degraded, Unreadable, Unconfirmed int }
+	Warnings []struct{ Kind, Node, Message string }
+	Sites    []struct {
 		Name, State  string
 		PledgedBytes uint64      `json:"pledged_bytes"`
 		ScrubRate    json.Number `json:"scrub_bytes_per_second"`
@@ -90,10 +94,14 @@ func (w *world) waitUntilHealthy() {
 	})
 }
 
+func (w *world) startObservation() observation {
+	w.copies, w.completeSnapshots, w.indexes, w.hasWithdrawals = map[fileVersion]listedEntry{}, map[fact]bool{}, map[string]tree{}, map[string]bool{}
+	return observation{state{}, map[fact]bool{}}
+}
+
 // observeState reads the facts with the commands of administrators and owners. It omits the names of an owner who is refused.
 func (w *world) observeState() observation {
-	observed := observation{state{}, map[fact]bool{}}
-	w.copies, w.completeSnapshots = map[fileVersion]listedEntry{}, map[fact]bool{}
+	observed := w.startObservation()
 	status := w.getStatus()
 	w.requireThat(len(status.Mismatches) == 0, "replicas have diverged: %v", status.Mismatches)
 	observed.addValue(newFact(kindVersion, ""), fmt.Sprint(status.FederationVersion))
@@ -209,7 +217,9 @@ func (w *world) observeItems(observed observation, profile, project string) {
 	}
 	for _, version := range observed.values.listVersions(project) {
 		for _, entry := range w.listEntries(profile, formatTarget(version, "")...) {
-			if !entry.Withdrawn {
+			if entry.Withdrawn {
+				w.hasWithdrawals[version] = true
+			} else {
 				observed.addValue(newPathFact(kindItem, version, entry.Path), findContent(entry.Hash))
 			}
 		}
@@ -220,16 +230,23 @@ func (w *world) observeCopies(observed observation, profile, collection string) 
 	observed.addScope(kindSnapshot, collection)
 	type listedSnapshot struct {
 		ID       uint64
+		Time     string
 		Complete bool
 	}
 	for _, listed := range queryLines[listedSnapshot](w, profile, "snapshot", "list", collection) {
 		snapshot := newPathFact(kindSnapshot, collection, fmt.Sprint(listed.ID))
 		observed.addValue(snapshot, isSet)
 		w.completeSnapshots[snapshot] = listed.Complete
+		w.observeSnapshot(profile, snapshot, listed.Time)
 	}
+	w.indexes[collection] = tree{}
 	observed.addScope(kindArchived, collection)
 	for _, entry := range w.listEntries(profile, "--versions", collection+":") {
-		if version := (fileVersion{collection, entry.Path, findContent(entry.Hash)}); entry.Durable || entry.DeleteAfter != "" {
+		version := fileVersion{collection, entry.Path, findContent(entry.Hash)}
+		if entry.State == "current" {
+			w.indexes[collection][entry.Path] = version.content
+		}
+		if entry.Durable || entry.DeleteAfter != "" {
 			w.copies[version] = entry
 			observed.addValue(version.getFact(kindArchived), formatFlag(entry.Archived))
 		}

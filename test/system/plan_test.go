@@ -99,7 +99,7 @@ var procedureNames []string
 func registerProcedure(name string, build func(*world) *operation, commands ...string) {
 	procedureNames = append(procedureNames, name)
 	registerAction(name, 0, func(w *world) *operation {
-		w.backups = nil // The model does not revert disks, nodes or sites.
+		w.lastProcedureID = w.allocateID()
 		return build(w)
 	}, commands...)
 	registerAction("procedure", 4, func(w *world) *operation { return actions[chooseOne(w, procedureNames...)].build(w) })

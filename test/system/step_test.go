@@ -40,11 +40,19 @@ type operation struct {
 	buildOpposite func() *operation
 	// finish, unless nil, runs after the fault has ended. It completes a procedure of several commands.
 	finish func()
+	// checkResult, unless nil, runs after the observation of a step without a fault.
+	checkResult func()
+	// buildLaterRun, unless nil, returns the same command again, which first rewrites a file that both cover.
+	buildLaterRun func() *operation
+	// prepare, unless nil, runs just before the command.
+	prepare func()
 	// submitForm, unless nil, replaces the command line. It passes its host to setUp.
 	submitForm func(ctx context.Context, setUp func(*memnet.Host)) sim.CommandResult
 
 	// lacksOriginals means that a collection's root is absent during the command.
 	lacksOriginals bool
+	// changedLeaf is a file that is rewritten during the command.
+	changedLeaf string
 	// isFaulted means that the nodes may have executed the command several times.
 	isFaulted          bool
 	result             sim.CommandResult
@@ -100,6 +108,9 @@ func (w *world) executeOperation(ctx context.Context, o *operation, observeReque
 			}
 		}
 	}
+	if o.prepare != nil {
+		o.prepare()
+	}
 	o.startTime, o.isFaulted = time.Now(), observeRequest != nil
 	if o.submitForm != nil {
 		o.result = o.submitForm(ctx, setUp)
@@ -151,21 +162,45 @@ func (w *world) runOperation(first *operation, faultName string) {
 	if first.finish != nil {
 		first.finish()
 	}
-	time.Sleep(replicationDelay)
+	// checkFiles uses the profile that has run the command, which must see its own changes at once.
+	checksOnlyFiles := w.hasEpisodes() && faultName == "" && first.user == w.getOwner(collections[0]) && first.user == w.getOwner(projects[0]) &&
+		first.arguments[0] != "transfer" && first.result.ExitCode == 0 && w.drawChance(85)
+	if !checksOnlyFiles {
+		time.Sleep(replicationDelay)
+	}
 	if faultName != "" || first.finish != nil {
 		w.waitUntilHealthy()
 	}
-	if w.hasEpisodes() && faultName == "" && first.user != "" && first.result.ExitCode == 0 && w.drawChance(85) {
-		w.adoptObservation(w.listCandidates(outcome), w.observeFiles())
-		w.checkCopies()
-		for _, project := range w.listProjects() {
-			w.checkLinkTargets(project)
-		}
-		if ids := w.state.listSnapshots(collections[0]); len(ids) > 0 && first.arguments[0] == "protect" && w.drawChance(40) {
-			w.checkSnapshotBytes(collections[0], ids[len(ids)-1])
-		}
-		return
+	if slices.ContainsFunc(outcome.orders[0], func(o *operation) bool {
+		return (o.result.ExitCode != 0 || o.isFaulted) && slices.Contains([]string{"protect", "archive"}, o.arguments[0])
+	}) {
+		w.forgetPendingDeletions()
 	}
+	if checksOnlyFiles {
+		w.checkFiles(outcome)
+	} else {
+		w.checkOutcome(outcome)
+	}
+	if faultName == "" && first.checkResult != nil {
+		first.checkResult()
+	}
+}
+
+// checkFiles checks only the items, snapshots and copies of an episode.
+func (w *world) checkFiles(outcome execution) {
+	w.adoptObservation(w.listCandidates(outcome), w.observeFiles())
+	w.checkCopies()
+	for _, project := range w.listProjects() {
+		if w.checkLinkTargets(project); w.drawChance(15) {
+			w.checkProjectView(project)
+		}
+	}
+	if ids := w.state.listSnapshots(collections[0]); len(ids) > 0 && outcome.orders[0][0].arguments[0] == "protect" && w.drawChance(40) {
+		w.checkSnapshotBytes(collections[0], ids[len(ids)-1])
+	}
+}
+
+func (w *world) checkOutcome(outcome execution) {
 	candidates, observed := w.listCandidates(outcome), w.observeState()
 	if len(outcome.orders) > 1 && !slices.ContainsFunc(outcome.orders[0], func(o *operation) bool { return o.result.ExitCode != 0 }) {
 		candidates = w.selectSerialOutcomes(candidates, observed)
@@ -211,4 +246,9 @@ func (w *world) adoptObservation(candidates []state, observed observation) {
 		w.adoptState([]state{w.state})
 	}
 	w.updateObligations()
+	for collection := range w.indexes {
+		w.adoptSnapshotEntries(collection)
+		w.checkCopyLifetimes(collection)
+		w.checkUnrestrictedCopies(collection)
+	}
 }

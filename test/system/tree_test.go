@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
@@ -21,8 +22,14 @@ type tree map[string]string
 
 const linkPrefix = "->"
 
-// otherRegionDirectory may be restricted to otherRegion. It shares no content with other paths, and no link names it.
-const otherRegionDirectory = "e"
+// otherRegionDirectory may be restricted to otherRegion. Few edits duplicate its content or link to it.
+const (
+	otherRegionDirectory = "e"
+	otherRegionLink      = linkPrefix + "../e/f1"
+)
+
+// variablePath is a link or a directory.
+const variablePath = "current"
 
 // fileVersion identifies a durable copy.
 type fileVersion struct{ collection, path, content string }
@@ -32,14 +39,15 @@ var (
 	// Every tree has these directories, and some of these files and links.
 	directories = []string{"a", "b", "c", otherRegionDirectory}
 	filePaths   = []string{"a/f1", "a/f2", "b/f1", "b/f2", "c/f1", "c/f2", otherRegionDirectory + "/f1"}
-	linkPaths   = []string{"a/l1", "a/l2", "b/l1", "current"}
-	leafPaths   = slices.Concat(filePaths, linkPaths)
+	linkPaths   = []string{"a/l1", "a/l2", "b/l1", variablePath}
+	nestedPaths = []string{variablePath + "/f1", variablePath + "/f2"}
+	leafPaths   = slices.Concat(filePaths, linkPaths, nestedPaths)
 	// linkTexts has chains, directories, a path through a link, a cycle, an ancestor, and dangling and external targets.
 	linkTexts = map[string][]string{
-		"a/l1":    {"../b/f1", "../b/l1", "../b/f2", "../c/f1", "../current/f1", "f1"},
-		"a/l2":    {"../b/f1", "../b/l1", "../c", "../current/f2", "..", "../absent", "/external"},
-		"b/l1":    {"../c/f1", "../c/f2", "f2", "../a/l1"},
-		"current": {"b", "c"},
+		"a/l1":       {"../b/f1", "../b/l1", "../b/f2", "../c/f1", "../current/f1", "f1"},
+		"a/l2":       {"../b/f1", "../b/l1", "./../c/", "../current/f2", "..", "../absent", "/external"},
+		"b/l1":       {"../c/f1", "../c/f2", "f2", "../a/l1"},
+		variablePath: {"b", "c"},
 	}
 )
 
@@ -100,6 +108,9 @@ func computeHash(data []byte) string {
 func readTree(directory string) tree {
 	found := tree{}
 	for _, leaf := range leafPaths {
+		if found[path.Dir(leaf)] != "" {
+			continue // It is beneath a link.
+		}
 		if text, err := os.Readlink(filepath.Join(directory, leaf)); err == nil {
 			found[leaf] = linkPrefix + text
 		} else if data, err := os.ReadFile(filepath.Join(directory, leaf)); err == nil {
@@ -115,11 +126,17 @@ func (w *world) getRoot(collection string) string { return filepath.Join(w.Publi
 func (w *world) writeLeaf(collection, leaf, content string) {
 	w.recordEvent("  %s:%s = %q", collection, leaf, content)
 	target, temporary := filepath.Join(w.getRoot(collection), leaf), filepath.Join(w.PublishRoot, "temporary")
-	if content == "" {
-		delete(w.trees[collection], leaf)
-		require.NoError(w.t, os.RemoveAll(target))
-		return
+	if slices.Contains(nestedPaths, leaf) && w.trees[collection][variablePath] != "" {
+		w.writeLeaf(collection, variablePath, "")
 	}
+	if content == "" || leaf == variablePath {
+		maps.DeleteFunc(w.trees[collection], func(other, _ string) bool { return isWithin(other, leaf) })
+		if require.NoError(w.t, os.RemoveAll(target)); content == "" {
+			w.deletedLeaves[collection] = append(w.deletedLeaves[collection], fileVersion{collection, leaf, ""})
+			return
+		}
+	}
+	require.NoError(w.t, os.MkdirAll(filepath.Dir(target), 0o755))
 	if text, isLink := strings.CutPrefix(content, linkPrefix); isLink {
 		require.NoError(w.t, os.Symlink(text, temporary))
 	} else {
@@ -149,17 +166,27 @@ func (w *world) chooseLinkOrTarget(collection string) string {
 	return chooseOne(w, link, cmp.Or(chooseOne(w, w.trees[collection].findClosure([]string{link})...), link))
 }
 
-// editTree rewrites, duplicates, redirects or deletes one path.
+// editTree rewrites, duplicates, reverts, redirects or deletes one path.
 func (w *world) editTree(collection string) {
 	leaf, content := chooseOne(w, chooseOne(w, leafPaths...), w.chooseLinkOrTarget(collection)), fmt.Sprint("file", w.allocateID())
 	switch {
-	case w.drawChance(15) && len(w.trees[collection]) > len(leafPaths)*3/4 && !strings.HasSuffix(leaf, "/f1"):
+	case slices.Contains(nestedPaths, leaf):
+		if w.drawChance(40) {
+			return
+		}
+	case w.drawChance(15) && len(w.trees[collection]) > len(slices.Concat(filePaths, linkPaths))*3/4 && !strings.HasSuffix(leaf, "/f1"):
 		// The agent takes an empty directory for a missing mount.
 		content = ""
-	case linkTexts[leaf] != nil && (leaf == "current" || w.drawChance(85)):
+	case strings.HasPrefix(leaf, "a/l") && w.drawChance(6):
+		content = otherRegionLink
+	case linkTexts[leaf] != nil && (leaf == variablePath || w.drawChance(85)):
 		content = linkPrefix + chooseOne(w, linkTexts[leaf]...)
-	case w.drawChance(15) && !isWithin(leaf, otherRegionDirectory):
-		content = cmp.Or(w.trees[collection][chooseOne(w, filePaths[:len(filePaths)-1]...)], content)
+	case w.drawChance(15):
+		content = cmp.Or(w.trees[collection][chooseOne(w, filePaths...)], content)
+	case w.drawChance(10):
+		earlier := listContents(w.listPastVersions(collection, leaf), leaf)
+		slices.Sort(earlier)
+		content = cmp.Or(chooseOne(w, earlier...), content)
 	}
 	w.writeLeaf(collection, leaf, content)
 }
@@ -168,6 +195,45 @@ func (w *world) editTree(collection string) {
 func (w *world) editTreeRandomly(collection string) {
 	for range w.random.IntN(3) {
 		w.editTree(collection)
+	}
+}
+
+func (t tree) isLink(leaf string) bool { return strings.HasPrefix(t[leaf], linkPrefix) }
+
+// isLeaf reports whether subtree is no directory of t.
+func (t tree) isLeaf(subtree string) bool {
+	return slices.Contains(leafPaths, subtree) && (subtree != variablePath || t[nestedPaths[0]]+t[nestedPaths[1]] == "")
+}
+
+// listLinkTrees returns each combination of the versions of the links.
+func listLinkTrees(versions []fileVersion) []tree {
+	trees := []tree{{}}
+	for _, link := range linkPaths {
+		var extended []tree
+		for _, content := range listContents(versions, link) {
+			for _, links := range trees {
+				extended = append(extended, maps.Clone(links))
+				extended[len(extended)-1][link] = content
+			}
+		}
+		if len(extended) > 0 {
+			trees = extended
+		}
+	}
+	return trees
+}
+
+// addLaterRun lets a fault overtake o with the result of build, which runs after a file of subtree has been rewritten.
+func (w *world) addLaterRun(o *operation, collection, subtree string, build func() *operation) {
+	leaves := slices.DeleteFunc(listLeaves(subtree), func(leaf string) bool { return !slices.Contains(filePaths, leaf) })
+	if len(leaves) == 0 {
+		return
+	}
+	o.buildLaterRun = func() *operation {
+		later, content := build(), fmt.Sprint("file", w.allocateID())
+		o.changedLeaf = chooseOne(w, leaves...)
+		later.prepare = func() { w.writeLeaf(collection, o.changedLeaf, content) }
+		return later
 	}
 }
 
@@ -183,7 +249,7 @@ func (t tree) resolveLink(link string) (chain, targets []string) {
 		}
 		text, isLink := strings.CutPrefix(t[next], linkPrefix)
 		if !isLink {
-			return chain, listLeaves(next)
+			return chain, listLeaves(current)
 		}
 		if chain = append(chain, next); path.IsAbs(text) {
 			break
@@ -197,11 +263,13 @@ func (t tree) resolveLink(link string) (chain, targets []string) {
 func (t tree) findClosure(roots []string) (closure []string) {
 	queue := slices.Clone(roots)
 	for index := 0; index < len(queue); index++ {
-		if !strings.HasPrefix(t[queue[index]], linkPrefix) {
+		if !t.isLink(queue[index]) {
 			continue
 		}
 		chain, targets := t.resolveLink(queue[index])
-		closure = slices.Concat(closure, chain[1:], targets)
+		if closure = slices.Concat(closure, chain[1:], targets); len(targets) == 1 && slices.Contains(nestedPaths, targets[0]) {
+			closure = append(closure, variablePath) // A scan of the target also finds that its parent is no link.
+		}
 		queue = append(queue, slices.DeleteFunc(targets, func(leaf string) bool { return slices.Contains(queue, leaf) })...)
 	}
 	slices.Sort(closure)
@@ -212,7 +280,7 @@ func (t tree) findClosure(roots []string) (closure []string) {
 func (t tree) listRegionTargets(roots []string) (restricted []string) {
 	queue := slices.Clone(roots)
 	for index := 0; index < len(queue); index++ {
-		if chain, targets := t.resolveLink(queue[index]); len(chain) > 0 && len(targets) < len(leafPaths) {
+		if _, targets := t.resolveLink(queue[index]); t.isLink(queue[index]) && len(targets) < len(leafPaths) {
 			restricted = append(restricted, targets...)
 			queue = append(queue, slices.DeleteFunc(targets, func(leaf string) bool { return slices.Contains(queue, leaf) })...)
 		}
@@ -223,7 +291,7 @@ func (t tree) listRegionTargets(roots []string) (restricted []string) {
 // listResolvedLinks returns the links among roots that do not dangle, leave the tree or lead to its root.
 func (t tree) listResolvedLinks(roots []string) []string {
 	return slices.DeleteFunc(slices.Clone(roots), func(root string) bool {
-		chain, targets := t.resolveLink(root)
-		return len(chain) == 0 || len(targets) == len(leafPaths) || !slices.ContainsFunc(targets, func(leaf string) bool { return t[leaf] != "" && t[leaf] != unknown })
+		_, targets := t.resolveLink(root)
+		return !t.isLink(root) || len(targets) == len(leafPaths) || !slices.ContainsFunc(targets, func(leaf string) bool { return t[leaf] != "" && t[leaf] != unknown })
 	})
 }

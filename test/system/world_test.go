@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+	"github.com/fedstore/fedstore/internal/network/config"
 	"github.com/fedstore/fedstore/test/virtual"
 )
 
@@ -40,6 +42,7 @@ var (
 // world is one run: the federation, the model and the history.
 type world struct {
 	*simtest.Federation
+	history
 	t     *testing.T
 	state state
 	// random is seeded by the current step.
@@ -52,6 +55,9 @@ type world struct {
 	pastVersions map[fileVersion]bool
 	// copies has the durable and the released copies that the last observation has listed.
 	copies map[fileVersion]listedEntry
+	// indexes has the listed index of each collection, and hasWithdrawals each PROJECT or PROJECT@TAG with a withdrawn item.
+	indexes        map[string]tree
+	hasWithdrawals map[string]bool
 	// completeSnapshots has the facts of the listed snapshots that miss no file.
 	completeSnapshots map[fact]bool
 	// regions has the regions of each site.
@@ -59,6 +65,10 @@ type world struct {
 	// revokedProfiles are copies of profiles whose credentials have been revoked.
 	revokedProfiles []string
 	backups         []savedBackup
+	// lastRestoreID changes with each restore, lastProcedureID with each procedure, and renewalIDs with each user's credentials.
+	lastRestoreID   string
+	lastProcedureID int
+	renewalIDs      map[string]int
 	// lastMoveIDs has, for each collection, a value that each attempt to move it to another agent changes.
 	lastMoveIDs map[string]int
 	// guestLinks has each guest whose URL was printed, and guestIDs each that was listed.
@@ -95,9 +105,9 @@ func runWorld(t *testing.T, startsAtVersion3 bool, test func(*world)) {
 	}
 	runFederation(t, topology, func(t *testing.T, federation *simtest.Federation) {
 		w := &world{
-			Federation: federation, t: t, state: state{}, random: rand.New(rand.NewPCG(0, 0)), startTime: time.Now(),
+			Federation: federation, history: newHistory(), t: t, state: state{}, random: rand.New(rand.NewPCG(0, 0)), startTime: time.Now(),
 			trees: map[string]tree{}, pastVersions: map[fileVersion]bool{}, regions: map[string][]string{},
-			costs: map[string]cost{}, lastMoveIDs: map[string]int{}, guestLinks: map[fact]guestLink{}, guestIDs: map[fact]string{},
+			costs: map[string]cost{}, lastMoveIDs: map[string]int{}, renewalIDs: map[string]int{}, guestLinks: map[fact]guestLink{}, guestIDs: map[fact]string{},
 		}
 		for index, site := range topology.Sites {
 			if w.regions[site.Name] = site.Regions; index >= len(owners) {
@@ -238,6 +248,20 @@ func (w *world) allocatePath(prefix string) string {
 
 func (w *world) getConfigPath(site, role string) string {
 	return filepath.Join(w.Directory, "sites", site, "config", role+".toml")
+}
+
+// deleteStateFiles deletes what matches pattern in the state directories of a stopped node.
+func (w *world) deleteStateFiles(site, role, pattern string) {
+	w.recordEvent("  %s of %s-%s is deleted", pattern, site, role)
+	node, err := config.LoadNode(w.getConfigPath(site, role))
+	require.NoError(w.t, err)
+	for _, directory := range node.StateDirectories {
+		paths, err := filepath.Glob(filepath.Join(directory, pattern))
+		require.NoError(w.t, err)
+		for _, path := range paths {
+			require.NoError(w.t, os.RemoveAll(path))
+		}
+	}
 }
 
 func getSite(user string) string { return user[strings.IndexByte(user, '@')+1:] }
