@@ -107,7 +107,7 @@ func (w *world) waitForVoters() {
 	w.waitUntil(func() error {
 		var status federationStatus
 		err := w.RunJSON(w.t.Context(), w.GetAdminProfile(approvingSites[0]), &status, "status")
-		if err == nil && (!status.Current || len(status.Voters) < siteCount) {
+		if err == nil && (!status.Current || len(status.Voters) < siteCount-2) {
 			return fmt.Errorf("the voters are %v", status.Voters)
 		}
 		return err

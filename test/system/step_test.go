@@ -145,6 +145,9 @@ func (w *world) runStep(next step) {
 // runOperation runs first under a fault, or without one if faultName is empty, and checks the outcome.
 func (w *world) runOperation(first *operation, faultName string) {
 	outcome := execution{orders: [][]*operation{{first}}}
+	if !w.state.hasVersion4() && first.apply != nil && first.submitForm == nil && first.apply(maps.Clone(w.state)) == mustFail {
+		first.arguments = append(first.arguments, "--timeout", "4s") // A command that needs version 4 retries until then.
+	}
 	if faultName != "" {
 		outcome = faults[faultName].execute(w, first)
 	} else if w.executeOperation(w.t.Context(), first, nil); first.result.ExitCode != 0 {
