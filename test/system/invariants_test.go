@@ -135,8 +135,9 @@ func (w *world) checkCopies() {
 		}
 	}
 	for collection, index := range w.indexes {
-		if index[excludedPath] != "" && w.state[newFact(kindExcluded, collection)] == isSet && w.state.isScanned(collection) ||
-			len(index) > 0 && w.state[newFact(kindUnpublished, collection)] == isSet {
+		// A restored index keeps an excluded path until the next scan, which checkIndex follows.
+		isExcluded := w.state[newFact(kindExcluded, collection)] == isSet && w.state.isScanned(collection) && w.lastRestoreID == ""
+		if index[excludedPath] != "" && isExcluded || len(index) > 0 && w.state[newFact(kindUnpublished, collection)] == isSet {
 			violations = append(violations, fmt.Sprintf("%s lists excluded or unpublished files: %v", collection, index))
 		}
 	}
