@@ -126,6 +126,19 @@ func (n *Node) WaitReadAgreement(ctx context.Context, group raftgroup.ID, index 
 	return n.waitAgreement(ctx, d, check)
 }
 
+// BeginReadAgreement has the voters compared at the applied index of group, until end is called. It precedes a read's
+// GetReadIndex, so that WaitReadAgreement needs no further round trip unless group applies another entry meanwhile.
+func (n *Node) BeginReadAgreement(group raftgroup.ID) (end func()) {
+	d := &demand{group: group, index: n.GetAppliedIndex(group), sites: n.GetStatus(group).Voters}
+	n.comparison.mutex.Lock()
+	isAgreed := n.hasMajority(d)
+	n.comparison.mutex.Unlock()
+	if isAgreed || n.GetVersion(group) < version.V2 {
+		return func() {}
+	}
+	return n.comparison.addDemand(d)
+}
+
 // areSidesKnown reports whether a site of d differs from this replica, and each other one agrees, differs or does
 // not answer. It requires the comparison's mutex.
 func (n *Node) areSidesKnown(d *demand) (hasMismatch bool) {
@@ -227,20 +240,11 @@ func (n *Node) hasMajority(d *demand) bool {
 // waitAgreement has the sites of d compared without delay, until check succeeds or fails.
 func (n *Node) waitAgreement(ctx context.Context, d *demand, check func() (bool, error)) (err error) {
 	c := &n.comparison
-	c.mutex.Lock()
-	c.demands = append(c.demands, d)
-	for _, site := range d.sites {
-		delete(c.getPeer(site).emptyGroups, d.group) // It may have received the group since the last comparison.
-	}
-	c.demanded.wakeWaiters()
-	c.mutex.Unlock()
+	defer c.addDemand(d)()
 	waitErr := c.waitUntil(ctx, &c.changed, func() (isAgreed bool) {
 		isAgreed, err = check()
 		return isAgreed || err != nil
 	})
-	c.mutex.Lock()
-	c.demands = slices.DeleteFunc(c.demands, func(other *demand) bool { return other == d })
-	c.mutex.Unlock()
 	if waitErr != nil {
 		return errcode.New(errcode.Unavailable, "other cores have not confirmed the %s state of site %s at index %d: %w",
 			raftgroup.Format(d.group), n.config.Site, d.index, waitErr)

@@ -16,7 +16,7 @@ import (
 
 const (
 	// comparisonInterval separates the comparisons with one core while no caller waits for them, and
-	// minComparisonInterval while one does.
+	// minComparisonInterval their starts while one does.
 	comparisonInterval    = 2 * time.Second
 	minComparisonInterval = 5 * time.Millisecond
 	comparisonTimeout     = 3 * time.Second
@@ -55,9 +55,9 @@ func (s server) GetHashes(ctx context.Context, request *pb.RaftHashRequest) (*pb
 func (n *Node) compareHashes(ctx context.Context, siteID uint32, connection grpc.ClientConnInterface) {
 	client := pb.NewRaftClient(connection)
 	for ctx.Err() == nil {
-		delay := activationCheckInterval
+		startTime, delay := time.Now(), activationCheckInterval
 		if n.GetRollbackVersion() >= version.V2 && n.compareOnce(ctx, client, n.getSiteName(siteID)) {
-			delay = minComparisonInterval
+			delay = minComparisonInterval - time.Since(startTime)
 		}
 		_ = timing.Sleep(ctx, delay)
 		n.waitForDemand(ctx, n.getSiteName(siteID))

@@ -90,6 +90,22 @@ func (c *comparison) recordHash(site string, group raftgroup.ID, actual, expecte
 	}
 }
 
+// addDemand has the sites of d compared without delay, until remove is called. Both take mutex themselves.
+func (c *comparison) addDemand(d *demand) (remove func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.demands = append(c.demands, d)
+	for _, site := range d.sites {
+		delete(c.getPeer(site).emptyGroups, d.group) // It may have received the group since the last comparison.
+	}
+	c.demanded.wakeWaiters()
+	return func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.demands = slices.DeleteFunc(c.demands, func(other *demand) bool { return other == d })
+	}
+}
+
 func (c *comparison) listAwaitedGroups(site string) (groups []raftgroup.ID) {
 	other := c.getPeer(site)
 	for _, d := range c.demands {

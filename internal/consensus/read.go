@@ -68,13 +68,14 @@ func (n *Node) GetReadIndex(ctx context.Context, group raftgroup.ID) (uint64, er
 
 // WaitLinearizable returns once the local state of each of groups includes every command
 // committed before the call, and other voters have had the same state. The groups share one round trip, and a
-// change since the last comparison adds another.
+// change during it adds another.
 func (n *Node) WaitLinearizable(ctx context.Context, groups ...raftgroup.ID) (err error) {
 	batches := make([]*readBatch, len(groups))
 	for i, group := range groups {
 		if batches[i], err = n.joinReadBatch(group); err != nil {
 			return err
 		}
+		defer n.BeginReadAgreement(group)()
 	}
 	for i, group := range groups {
 		index, err := n.waitReadBatch(ctx, batches[i])

@@ -88,6 +88,7 @@ func (r *Request) ConfirmGroups(ctx context.Context, groups ...raftgroup.ID) err
 	tasks, ctx := errgroup.WithContext(ctx)
 	for _, group := range pending {
 		tasks.Go(func() error {
+			defer r.Replica.BeginReadAgreement(group)()
 			readIndex, err := r.Replica.GetReadIndex(ctx, group)
 			if err == nil {
 				err = r.WaitApplied(ctx, group, readIndex)
