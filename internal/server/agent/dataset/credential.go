@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"regexp"
+	"sync"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -22,18 +23,23 @@ var credentialPrefixes = []string{"FSST\x01\x00", "FSST\x02\x00", "FEDSTORE BACK
 // on a file that has both the marker and the context.
 var credentialTexts = []struct {
 	marker, context []byte
-	pattern         *regexp.Regexp
+	getPattern      func() *regexp.Regexp
 }{
-	{[]byte("v1."), []byte("fedstore-"), regexp.MustCompile(`fedstore-(site|user)-v1\.[\w-]{40}`)},
-	{[]byte("FS2AAAAAA"), nil, s3KeyPattern},
-	{[]byte("FS1AAAAAA"), nil, s3KeyPattern},
-	{[]byte("?token="), []byte("/sign-in?"), regexp.MustCompile(`/_console/sign-in\?token=[\w-]{20}`)},
-	{[]byte("[oidc]"), nil, regexp.MustCompile(`(?ms)^state_directories\b.*^\[oidc\].*^\s*client_secret\s*=`)},
+	{[]byte("v1."), []byte("fedstore-"), compileLazily(`fedstore-(site|user)-v1\.[\w-]{40}`)},
+	{[]byte("FS2AAAAAA"), nil, getS3KeyPattern},
+	{[]byte("FS1AAAAAA"), nil, getS3KeyPattern},
+	{[]byte("?token="), []byte("/sign-in?"), compileLazily(`/_console/sign-in\?token=[\w-]{20}`)},
+	{[]byte("[oidc]"), nil, compileLazily(`(?ms)^state_directories\b.*^\[oidc\].*^\s*client_secret\s*=`)},
 }
 
-// s3KeyPattern matches an access key ID, whose expiry begins with four zero bytes, beside a secret key.
-var s3KeyPattern = regexp.MustCompile(
+// getS3KeyPattern matches an access key ID, whose expiry begins with four zero bytes, beside a secret key.
+var getS3KeyPattern = compileLazily(
 	`(?s)FS[12]A{6}[A-Z2-7]{14}.{0,1000}\b[0-9a-f]{64}\b|\b[0-9a-f]{64}\b.{0,1000}FS[12]A{6}[A-Z2-7]{14}`)
+
+// compileLazily keeps the compilation, which takes milliseconds, out of the start of every command.
+func compileLazily(pattern string) func() *regexp.Regexp {
+	return sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(pattern) })
+}
 
 // HasCredentialPrefix reports whether a file that begins with head is one of fedstore's binary secrets.
 func HasCredentialPrefix(head []byte) bool {
@@ -100,23 +106,23 @@ func hasPlainCredential(head []byte) bool {
 		head, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), head) // It replaces invalid input.
 	}
 	for _, text := range credentialTexts {
-		if bytes.Contains(head, text.marker) && bytes.Contains(head, text.context) && text.pattern.Match(head) {
+		if bytes.Contains(head, text.marker) && bytes.Contains(head, text.context) && text.getPattern().Match(head) {
 			return true
 		}
 	}
 	return HasCredentialPrefix(head) || hasWrappedToken(head)
 }
 
-// wrappedTokenPattern applies to text without its white space. It requires more of the token than any sentence
+// getWrappedTokenPattern applies to text without its white space. It requires more of the token than any sentence
 // that follows a mention of the prefix would supply.
-var wrappedTokenPattern = regexp.MustCompile(`fedstore-(site|user)-v1\.[\w-]{300}`)
+var getWrappedTokenPattern = compileLazily(`fedstore-(site|user)-v1\.[\w-]{300}`)
 
 // hasWrappedToken finds a token with white space in it, which commands ignore.
 func hasWrappedToken(head []byte) bool {
 	// A file that is only a token may be split anywhere, and other text at hyphens or spaces.
 	mayHaveToken := bytes.Contains(head, []byte("v1.")) && bytes.Contains(head, []byte("fedstore")) ||
 		bytes.HasPrefix(removeSpaces(head[:min(len(head), 64)]), []byte("fedstore"))
-	return mayHaveToken && wrappedTokenPattern.Match(removeSpaces(head))
+	return mayHaveToken && getWrappedTokenPattern().Match(removeSpaces(head))
 }
 
 func removeSpaces(text []byte) []byte { return bytes.Join(bytes.Fields(text), nil) }
