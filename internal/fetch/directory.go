@@ -148,6 +148,8 @@ func (d *directoryFetch) fetchVersion(ctx context.Context) error {
 	d.isAborted = func() bool { return ctx.Err() != nil }
 	d.pin = d.newVersionPin()
 	d.next = d.newJob(nil)
+	d.endPreconnect = d.preconnectSessions(ctx)
+	defer d.endPreconnect()
 	err := d.listPages(ctx, d.timeout, &pb.ResolveFetchRequest{IncludeParentDirectories: true},
 		func(page *pb.FetchPage) error { return d.addPage(ctx, page) })
 	if err == nil {

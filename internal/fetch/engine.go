@@ -150,6 +150,8 @@ type transfer struct {
 	bypassesWindows bool
 	// reportFallback, if set, receives the failure of an agent whose files have durable copies.
 	reportFallback func(error)
+	// endPreconnect, if set, precedes each origin phase, so that a late failure of preconnectSessions aborts no request.
+	endPreconnect func()
 	// abort ends all jobs, because the reader has lost access, the project has changed or the disk is full.
 	abort context.CancelCauseFunc
 	// hasStalled is set from the timeout of a job until the next block arrives. Meanwhile jobs try

@@ -75,6 +75,18 @@ func (e *Engine) getAgent(id agentID) *agentState {
 	return e.agents[id]
 }
 
+// recordFailure penalizes the agent if err, of a request that began at failureCount, shows it to be unavailable. It returns
+// err with the agent's name.
+func (a *agentState) recordFailure(failureCount int64, err error) error {
+	id := a.scheduler.agentID
+	err = fmt.Errorf("origin %s@%s: %w", id.name, id.site, err)
+	if errcode.Get(err) == errcode.Unavailable && !errors.Is(err, watchdog.ErrBlocked) {
+		a.health.SetPenalty(peerhealth.Failed, agentAvoidance, err)
+		a.failureCount.CompareAndSwap(failureCount, failureCount+1)
+	}
+	return err
+}
+
 // isAvoided reports whether files that have a durable copy are read from it first.
 func (e *Engine) isAvoided(id agentID) bool {
 	return e.getAgent(id).health.GetPenalty() != nil || e.federation.IsSiteDown(id.site)
@@ -82,6 +94,9 @@ func (e *Engine) isAvoided(id agentID) bool {
 
 // readOrigins is the origin phase of a pass, in which fragments help an origin that is slow.
 func (j *job) readOrigins(passIndex int) {
+	if j.endPreconnect != nil {
+		j.endPreconnect()
+	}
 	// After a blocked read, collections get separate requests, so that one hung mount delays no other.
 	type originID struct {
 		agentID
@@ -111,6 +126,9 @@ func (j *job) readOrigins(passIndex int) {
 			continue
 		}
 		if passIndex == 0 && j.isAvoided(id) {
+			if penalty != nil && j.reportFallback != nil && slices.ContainsFunc(files, (*file).hasFallback) {
+				j.reportFallback(penalty.Cause)
+			}
 			files = slices.DeleteFunc(files, (*file).hasFallback)
 		}
 		running.Go(func() error {
@@ -174,13 +192,7 @@ func (j *job) readAgent(agent *agentState, files []*file) {
 			if err == nil || errors.Is(err, errReassigned) || ctx.Err() != nil {
 				return
 			}
-			collection := files[0].collection
-			err = fmt.Errorf("origin %s@%s: %w", collection.GetAgentName(), collection.GetAgentSite(), err)
-			if errcode.Get(err) == errcode.Unavailable && !errors.Is(err, watchdog.ErrBlocked) {
-				agent.health.SetPenalty(peerhealth.Failed, agentAvoidance, err)
-				agent.failureCount.CompareAndSwap(failureCount, failureCount+1)
-			}
-			cancel(err)
+			cancel(agent.recordFailure(failureCount, err))
 		})
 	}
 	queue.closeQueue()

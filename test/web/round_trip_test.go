@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -24,7 +25,7 @@ import (
 const roundTrip = 100 * time.Millisecond
 
 func runWithRoundTrip(t *testing.T, content []byte, test func(*testing.T, *simtest.Federation)) {
-	topology := sim.NewTopology(4)
+	topology := sim.NewTopology(5)
 	topology.RoundTripMS = new(float64(roundTrip.Milliseconds()))
 	virtual.Run(t, topology, func(t *testing.T, federation *simtest.Federation) {
 		shareFiles(t, federation, federation.WriteFiles(t, "data", map[string][]byte{"file": content}))
@@ -52,16 +53,55 @@ func newVirtualS3Client(t *testing.T, federation *simtest.Federation) *s3Client 
 	return client
 }
 
+func requireRoundTripCount(t *testing.T, label string, expectedCount float64, run func()) {
+	start := time.Now()
+	run()
+	actualCount := float64(time.Since(start)) / float64(roundTrip)
+	t.Logf("%s: %.2f round trips", label, actualCount)
+	require.Less(t, actualCount, expectedCount+0.9, label)
+}
+
+func TestFetchConnectsWhileItLists(t *testing.T) {
+	t.Parallel()
+	content := simtest.GenerateBytes(1, 1<<20)
+	runWithRoundTrip(t, content, func(t *testing.T, federation *simtest.Federation) {
+		requireFetched := func(label string, expectedCount float64) (result sim.CommandResult) {
+			directory := t.TempDir()
+			requireRoundTripCount(t, label, expectedCount, func() { result = federation.RunAsUser(t, readerSite, "fetch", "study:", directory) })
+			actual, err := os.ReadFile(filepath.Join(directory, "data", "file"))
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(content, actual))
+			return result
+		}
+		requireFetched("fetch from the origin", 5)
+		require.Equal(t, map[string]int{"fetch": 1, "read-origin": 1}, countReads(t, federation))
+
+		federation.RunAsUser(t, ownerSite, "protect", "data:")
+		require.NoError(t, federation.KillTarget(t.Context(), ownerSite+"-agent"))
+		time.Sleep(10 * time.Second)
+		require.Contains(t, string(requireFetched("fetch without the agent", 7).Stderr), "Reading durable copies instead of origin")
+		federation.RequireExit(t, 4, federation.GetUserProfile(readerSite), "fetch", "study:", t.TempDir(), "--source", "origin", "--timeout", "3s")
+	})
+}
+
+func TestReadAfterAChangeComparesReplicasWithinItsRoundTrip(t *testing.T) {
+	t.Parallel()
+	runWithRoundTrip(t, []byte("content"), func(t *testing.T, federation *simtest.Federation) {
+		for _, role := range []string{"manager", "reader", "manager"} {
+			federation.RunAsUser(t, ownerSite, "grant", "study", sim.GetUser(readerSite), "--role", role)
+			requireRoundTripCount(t, "grant --list", 1, func() {
+				require.Contains(t, string(federation.RunAsUser(t, ownerSite, "grant", "study", "--list").Stdout), role)
+			})
+		}
+	})
+}
+
 func TestEachReadIsLoggedWithinTheRoundTripOfItsAuthorization(t *testing.T) {
 	t.Parallel()
 	content := simtest.GenerateBytes(1, 64<<10)
 	runWithRoundTrip(t, content, func(t *testing.T, federation *simtest.Federation) {
 		requireRoundTrips := func(label string, expectedCount float64, read func() []byte, expected []byte) {
-			start := time.Now()
-			require.Equal(t, expected, read())
-			actualCount := float64(time.Since(start)) / float64(roundTrip)
-			t.Logf("%s: %.2f round trips", label, actualCount)
-			require.Less(t, actualCount, expectedCount+0.9, label)
+			requireRoundTripCount(t, label, expectedCount, func() { require.Equal(t, expected, read()) })
 		}
 		requireRoundTrips("cat", 4, func() []byte { return federation.RunAsUser(t, readerSite, "cat", "study:data/file").Stdout }, content)
 		client := newVirtualS3Client(t, federation)
@@ -85,8 +125,14 @@ func TestReadThatOnlyAStaleReplicaPermitsIsRefusedAndNotAudited(t *testing.T) {
 			time.Sleep(500 * time.Millisecond)
 			assert.NoError(t, federation.HealPartitions())
 		})
+		outputDirectory := filepath.Join(t.TempDir(), "output")
+		healing.Go(func() {
+			fetched, err := federation.RunCommand(t.Context(), federation.GetUserProfile(readerSite), "fetch", "study:", outputDirectory)
+			assert.Equal(t, 3, fetched.ExitCode, err)
+		})
 		result := federation.RequireExit(t, 3, federation.GetUserProfile(readerSite), "cat", "study:data/file")
 		healing.Wait()
+		require.NoDirExists(t, outputDirectory)
 		require.Empty(t, result.Stdout)
 		retractions, _ := filepath.Glob(filepath.Join(federation.Directory, "sites", readerSite, "*", "core", "audit-retractions", "*"))
 		require.NotEmpty(t, retractions, "the replica was not stale")

@@ -67,7 +67,7 @@ func (a *Acceptor) ServeSubflow(ctx context.Context, connection net.Conn, peer P
 	var added *subflow
 	current.withLock(func() {
 		if current.subflows[hello.id] == nil {
-			current.plannedSubflowCount = max(current.plannedSubflowCount, int(min(hello.size, maxSubflowCount)))
+			current.raisePlannedCount(hello.size)
 			current.peerShare = float64(max(hello.offset, 0))
 			added = current.addSubflow(connection, hello.id)
 		}

@@ -50,6 +50,8 @@ const (
 	kindGrowth
 	// kindRefusal: the server has discarded frames of stream id from offset on. It precedes their acknowledgements.
 	kindRefusal
+	// kindPlan: the client is opening further data subflows, and will then have size.
+	kindPlan
 )
 
 const (

@@ -182,6 +182,9 @@ func (c *clientSession) addSubflows(count int) {
 		go c.pool.visitSessions((*session).closeIfIdle)
 	}
 	c.startDials(max(min(missingCount, freeCount, maxSubflowIndex-c.connectedCount-c.pendingCount), 0))
+	if c.connectedCount > 0 {
+		c.sendControl(message{kind: kindPlan, size: int64(c.plannedSubflowCount)})
+	}
 }
 
 // redialSubflow replaces a data subflow that has failed with cause. It requires c.mutex.

@@ -132,6 +132,11 @@ func (s *session) scheduleDispatch(delay time.Duration) {
 	}
 }
 
+// raisePlannedCount takes the client's count, so that the first subflows do not get the initial windows of the others.
+func (s *session) raisePlannedCount(count int64) {
+	s.plannedSubflowCount = max(s.plannedSubflowCount, int(min(count, maxSubflowCount)))
+}
+
 func (s *session) getWindow(candidate *subflow) int64 {
 	if candidate.windowSize > 0 {
 		return candidate.windowSize

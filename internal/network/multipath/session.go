@@ -254,6 +254,8 @@ func (s *session) handleMessage(source *subflow, next message, payload []byte) e
 		s.handleReport(next)
 	case next.kind == kindGrowth && isClient:
 		s.requestSubflows(int(min(next.size, maxSubflowCount)))
+	case next.kind == kindPlan && !isClient:
+		s.raisePlannedCount(next.size)
 	case next.kind == kindFrame:
 		source.unreportedSize, source.lastDelay = source.unreportedSize+next.size, s.recordDelay(next.time)
 		s.hasBulkData = s.hasBulkData || next.size >= minFrameSize/2

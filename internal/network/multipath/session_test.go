@@ -49,6 +49,34 @@ func TestOneStreamFillsAPathAndKeepsItsQueueShort(t *testing.T) {
 	}
 }
 
+// The response begins while the session still has one data subflow, which must not get the frames of all.
+func TestSessionThatWasOpenedEarlyIsNoSlowerThanANewOne(t *testing.T) {
+	measureDownload := func(opensEarly bool) (duration time.Duration) {
+		p := &path{bytesPerSecond: 30e6, declaredRate: 30e6, connectionRate: 800e3, serve: func(stream *Stream) {
+			if _, err := stream.Read(make([]byte, 1)); err == nil {
+				time.Sleep(oneWayDelay)
+				serveContent(stream)
+			}
+		}}
+		p.run(t, func(t *testing.T) {
+			if opensEarly {
+				unused, err := p.pool.OpenStream(t.Context(), p.route, 0)
+				require.NoError(t, err)
+				require.NoError(t, unused.Close())
+				time.Sleep(time.Second)
+			}
+			start, stream := time.Now(), p.openStream(t)
+			defer stream.Close()
+			_, err := io.CopyN(io.Discard, stream, 4<<20)
+			require.NoError(t, err)
+			duration = time.Since(start)
+		})
+		return duration
+	}
+	earlyDuration, newDuration := measureDownload(true), measureDownload(false)
+	require.LessOrEqual(t, earlyDuration, newDuration)
+}
+
 func TestSessionYieldsToOtherTrafficAndReturns(t *testing.T) {
 	const rate = 12e6
 	p := &path{bytesPerSecond: rate, declaredRate: rate, serve: serveContent}
