@@ -4,7 +4,8 @@
 waited for the one before it.
 
 **Method.** `FEDSTORE_TEST_MEASURE=1 go test ./test/latency -v` runs 14 sites in virtual time with round trips of 100 ms, from a
-site without a vote. Only links and timers take time there, so a duration is a count. The 0.2 is the scan's wait for a clock tick.
+site without a vote. Only links and timers take time there, so a duration is a count. The 0.2 is the scan's wait for a clock tick:
+the test's files are on tmpfs, whose ctimes are unreliable, so every scan reads them. On ext4 (`FEDSTORE_TEST_KEEP=1`) the 9.2 is 9.0.
 
 **Roofline.** Open 2, reservation 2, upload 1, liveness 1, commit 2, agreement 1: 9. Liveness cannot overlap the upload, because
 its evidence must be newer than the acknowledgements. A file that is not indexed yet adds the index's commit, 2.
@@ -64,13 +65,46 @@ is already down, still has that window.
 The first made every run take 11.2 at first: a store closed the connection after each error, and the opening request is one. It
 now does so only if a request has a body.
 
+## The whole main job
+
+Those counts have a pause before each command. `TestRoundTripsOfMainJob` has none, as in `bench turnaround --shape job`: 6 MB in 20 files, 50 ms,
+1 Gbit/s, from sites without a vote, where a commit takes 2. A trace of calls, dials, proposals and reads gave these critical paths.
+
+| Command | Sequential round trips now |
+|---|---|
+| `publish` | Registration 2, clock tick 0.4, index 2 |
+| `project create` | Commit 2 |
+| `project add` | The version for the fence 1, the read that proves the scan's epoch 1, stage 2, publication 2 |
+| `grant` | The version for the fence 1, commit 2 |
+| `protect` | Open 2, reservation 2 (beside the stores' handshakes), upload 2.5, liveness 1, commit 2, agreement 1 |
+| `fetch` | Handshakes 2 (beside the listing), request 1, authorization 1, transfer 1.8, the project's final version 1 |
+| Restore | Listing 1 (beside the origin's refusal), handshakes 2, request 1, authorization 1, transfer 1, the final version 1 |
+
+| After this change, three runs each | `project add` | `grant` | `fetch` | Restore | All seven |
+|---|---|---|---|---|---|
+| Before | 6, 7, 7 | 4, 4, 4 | 8.9, 8.8, 7.7 | 8.0, 8.0, 8.1 | 43.8, 44.7, 43.7 |
+| A read compares replicas at its applied index while it asks for the read index | 6, 6, 6 | 3, 3, 3 | 7.7, 7.8, 7.7 | 8.0, 8.0, 8.0 | 41.6, 41.7, 41.6 |
+| `fetch` connects while it lists, and a failure of that counts as a first request's | 6, 6, 6 | 3, 3, 3 | 6.8, 6.8, 6.8 | 7.1, 7.0, 7.0 | 39.8, 39.7, 39.7 |
+
+- **A read after a change took 2**, because the comparison began only when the read index was known. The wait at the read index is unchanged, so
+  an early comparison permits nothing. Where a group changes during every read, it is one more call to each voter.
+- **An early session was at first slower than none** on a lossy path: 525 against 392 ms for 4 MiB. Its server knew of one subflow, and gave that
+  the initial window of all. With `kindPlan` it takes 373 ms.
+- **The early connection's failure was at first ignored from the first page on.** One restore of three then dialed the dead origin twice, and took 8.2.
+  It now counts until the first request.
+- **The patterns that find credentials are compiled at their first use.** That was 2.4 ms of the start of every process (the least of 20, under load).
+
+The target of 1.7 s is 34 round trips before any CPU time or sync, so it stays out of reach from such sites. Eighteen belong to nine commits.
+
 ## Not done
 
 - **Staged pins.** A project's protect shares the upload stage with a snapshot's, but still claims, pins and verifies copies. Its
   pins now go in eight concurrent batches of 2,048 instead of serial ones of 512. Version 3 needs the present path, so staging
   would have added a second one.
 - `grant` (3) and `project add` (6) still read the project first. A stale version is only refused, but a retry cannot tell that
-  from a revocation of its own first attempt.
+  from a revocation of its own first attempt. The local replica's version is no substitute: it may be that of a deleted project with the name.
+  Nor is a concurrent read, which a failover can delay past that revocation.
+- The final read of a project's version could overlap the last bytes, but would then miss an update that it finds today.
 - **One loop for both kinds of protect.** They share the policy and the upload stage. A snapshot repeats its stage under one policy
   and confirms its regions after the commit; a project confirms them before it verifies the copies of all collections. A foreground
   protect of a project is still coordinated by its client, as version 3 needs.

@@ -40,16 +40,21 @@ func requireRestored(t *testing.T, federation *simtest.Federation, site, collect
 	require.Equal(t, expected, result.Stdout)
 }
 
+// waitForLearnerSites returns sites that lead no group, so each of their commits takes two round trips.
+func waitForLearnerSites(t *testing.T, federation *simtest.Federation) []string {
+	time.Sleep(30 * time.Second)
+	health, err := federation.GetHealth(t.Context(), "site01")
+	require.NoError(t, err)
+	return slices.DeleteFunc(health.KeyHolders, func(site string) bool { return slices.Contains(health.Voters, site) })
+}
+
 func TestRoundTripsOfCommands(t *testing.T) {
 	const roundTrip = 100 * time.Millisecond
 	topology := sim.NewTopology(14)
 	topology.RoundTripMS = new(float64(roundTrip.Milliseconds()))
 	runMeasurement(t, topology, func(t *testing.T, federation *simtest.Federation) {
-		time.Sleep(30 * time.Second)
-		health, err := federation.GetHealth(t.Context(), "site01")
-		require.NoError(t, err)
-		// It leads no group, so each of its commits takes two round trips.
-		learnerSite := slices.DeleteFunc(health.KeyHolders, func(site string) bool { return slices.Contains(health.Voters, site) })[0]
+		learnerSites := waitForLearnerSites(t, federation)
+		learnerSite := learnerSites[0]
 		var labels []string
 		countsByLabel := map[string][]string{}
 		measure := func(label string, arguments ...string) {
@@ -67,7 +72,7 @@ func TestRoundTripsOfCommands(t *testing.T) {
 			measure("publish", "publish", root, "--name", name)
 			measure("project create", "project", "create", project)
 			measure("project add", "project", "add", project, name+":")
-			measure("grant", "grant", project, sim.GetUser(health.Voters[0]))
+			measure("grant", "grant", project, sim.GetUser(learnerSites[1]))
 			measure("protect, indexed file", "protect", name+":")
 			measure("protect, unchanged", "protect", name+":")
 			require.NoError(t, os.WriteFile(filepath.Join(root, "second"), second, 0o644))
