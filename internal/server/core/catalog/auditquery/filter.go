@@ -52,6 +52,8 @@ type auditFilter struct {
 	pathsByHash          map[blobID][][]byte
 	deletedPathsByStripe map[uint64][][]byte
 	hasOmittedPaths      bool
+	// mayHaveDuplicate is set for a collection if content within path may have a copy outside it.
+	mayHaveDuplicate bool
 }
 
 // pathChange is a project version from which on the project may, or cannot, hold a file within a path.
@@ -146,11 +148,15 @@ var errTooManyPaths = errors.New("the audit's path has too many files")
 // read, and its seed opens every renamed or duplicated file of that hash.
 func (f *auditFilter) loadHashes(ctx context.Context, name string) error {
 	f.pathsByHash = map[blobID][][]byte{}
+	copyCounts := map[blobID]uint64{}
 	pathCount, listQuery := 0, &listing.Query{Path: f.path, Recursive: true, IncludeVersions: true}
 	addPage := func(_ *view.Resolution, _ []raftgroup.ID, result *listing.Page) error {
 		for _, entry := range result.Entries {
 			if file := entry.File; file.Size > 0 {
 				f.pathsByHash[getBlobID(file)] = append(f.pathsByHash[getBlobID(file)], file.Path)
+				if entry.Durable {
+					copyCounts[getBlobID(file)]++
+				}
 			}
 		}
 		pathCount += len(result.Entries)
@@ -162,14 +168,29 @@ func (f *auditFilter) loadHashes(ctx context.Context, name string) error {
 	err := listing.ScanPages(ctx, f.Request, name, &pb.Consistency{Linearizable: true}, listQuery, addPage)
 	// The traces have paths that a project never had. They follow the listing, which misses a copy that is deleted meanwhile.
 	if f.resolved.Project == nil && (err == nil || errcode.Get(err) == errcode.NotFound) {
-		err = f.loadDeletedPaths()
+		if err = f.loadDeletedPaths(); err == nil {
+			f.mayHaveDuplicate, err = f.hasFurtherCopy(copyCounts)
+		}
 	}
 	// Corrupt means that the project has changed during the listing.
 	f.hasOmittedPaths = errors.Is(err, errTooManyPaths) || errcode.Get(err) == errcode.Corrupt
+	f.mayHaveDuplicate = f.mayHaveDuplicate || f.hasOmittedPaths && f.resolved.Project == nil
 	if f.hasOmittedPaths || errcode.Get(err) == errcode.NotFound {
 		return nil
 	}
 	return err
+}
+
+// hasFurtherCopy reports whether a blob of f.pathsByHash has more copies than copyCounts has for it.
+func (f *auditFilter) hasFurtherCopy(copyCounts map[blobID]uint64) (bool, error) {
+	manifests := f.Replica.GetReader(raftgroup.Durability)
+	for id := range f.pathsByHash {
+		blob, err := contentstate.GetBlob(manifests, id.collectionID, []byte(id.hash))
+		if err != nil || blob != nil && blob.CopyCount > copyCounts[id] {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // loadDeletedPaths sets f.deletedPathsByStripe for the audit of a collection.
@@ -304,6 +325,8 @@ func (f *auditFilter) filterRecord(record *pb.AuditRecord, visit func(*pb.AuditR
 		if err := f.expandSeeds(record, visit); err != nil {
 			return err
 		}
+		// A seed whose files are unknown may open this content under a path of any project.
+		isRelevant = isRelevant || f.mayHaveDuplicate && len(record.StripeIds) > 0
 	case record.Action == "fetch" && record.IsProject && len(f.path) > 0:
 		isRelevant = isHistoryLost || f.mayHoldPath(record.Name, record.ProjectVersion)
 	}

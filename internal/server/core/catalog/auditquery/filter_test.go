@@ -53,16 +53,7 @@ func TestReadOfALostProjectIsReportedOnlyForItsCollection(t *testing.T) {
 	for request, expected := range map[*pb.ReadAuditRequest]bool{
 		{Name: "study"}: false, {Name: "data", Path: []byte("b")}: true,
 	} {
-		pages, err := f.ConnectClients(catalogtest.Alice).ReadAudit(f.Ctx, request)
-		require.NoError(t, err)
-		isReported := false
-		require.NoError(t, view.ReceivePages(pages, func(page *pb.AuditPage) error {
-			for _, record := range page.Records {
-				isReported = isReported || record.User == "lost"
-			}
-			return nil
-		}))
-		require.Equal(t, expected, isReported, request.Name)
+		require.Equal(t, expected, isUserReported(t, f, request, "lost"), request.Name)
 	}
 }
 
@@ -138,4 +129,38 @@ func TestAuditFollowsASeedToTheOtherPathsOfItsBlobs(t *testing.T) {
 		}))
 		require.Equal(t, expected, actual, "%q", target)
 	}
+}
+
+func TestAuditKeepsTheSeedOfADeletedStripeForADuplicateOutsideTheProject(t *testing.T) {
+	f := catalogtest.NewFixture(t)
+	id := f.RegisterCollection("data")
+	shared, duplicate := catalogtest.NewFile(id, "shared", 1), catalogtest.NewFile(id, "duplicate", 1)
+	private, privateDuplicate := catalogtest.NewFile(id, "private/a", 2), catalogtest.NewFile(id, "private/b", 2)
+	f.PublishFiles(shared, duplicate, private, privateDuplicate, catalogtest.NewFile(id, "unsaved", 1))
+	deletedStripeID := f.SaveBlobs(shared, private) + 1000
+	f.LinkCopy(duplicate)
+	f.LinkCopy(privateDuplicate)
+	f.ShareFiles("study", "data/shared")
+	require.NoError(t, f.Core.AuditLog.Append(&pb.AuditRecord{
+		User: "reader", Action: "read-keys", StripeIds: []uint64{deletedStripeID}, Name: "study", IsProject: true, Site: "site01",
+		Paths: [][]byte{[]byte("data")},
+	}))
+	for target, expected := range map[[2]string]bool{
+		{"data", "duplicate"}: true, {"data", "unsaved"}: true, {"data", "private"}: false, {"study", "data/duplicate"}: false,
+	} {
+		request := &pb.ReadAuditRequest{Name: target[0], Path: []byte(target[1])}
+		require.Equal(t, expected, isUserReported(t, f, request, "reader"), target)
+	}
+}
+
+func isUserReported(t *testing.T, f *catalogtest.Fixture, request *pb.ReadAuditRequest, user string) (isReported bool) {
+	pages, err := f.ConnectClients(catalogtest.Alice).ReadAudit(f.Ctx, request)
+	require.NoError(t, err)
+	require.NoError(t, view.ReceivePages(pages, func(page *pb.AuditPage) error {
+		for _, record := range page.Records {
+			isReported = isReported || record.User == user
+		}
+		return nil
+	}))
+	return isReported
 }
