@@ -87,6 +87,12 @@ func recordUnstableFiles(t *testing.T, driver *durabilitytest.Driver, applyComma
 	_, err := driver.Execute(contentstate.NewLinkCommand(1, durabilitytest.Region, link))
 	require.NoError(t, err)
 	require.Equal(t, []bool{false, true, true}, []bool{isUnstable(stable), isUnstable(unstable), isUnstable(linked)})
+	link = &pb.LinkCopiesRequest{
+		SessionId: sessionID + 1, Files: []*pb.FileVersion{newFile("status-alias", 11)}, Purpose: pb.SessionPurpose_SESSION_PURPOSE_PROJECT,
+	}
+	result, err := driver.Execute(contentstate.NewLinkCommand(1, durabilitytest.Region, link))
+	require.NoError(t, err)
+	require.Equal(t, []uint32{0}, result.RefusedIndexes)
 
 	stableID := commitEntry(applyCommand, stable.Path, contentstate.AppendTreeEntry(nil, index.AppendVersion(nil, stable), false)).Id
 	snapshot := commitEntry(applyCommand, unstable.Path, contentstate.NewUnstableEntry(index.AppendVersion(nil, unstable), stableID))

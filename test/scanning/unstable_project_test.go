@@ -2,11 +2,13 @@ package scanning
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
@@ -55,5 +57,29 @@ func TestProtectOfAProjectAcceptsNoUnstableCopyOfAnAbortedStage(t *testing.T) {
 			messages += string(federation.RequireExit(t, 5, profilePath, "protect", fmt.Sprintf("paper%d:", i)).Stderr)
 		}
 		assert.Contains(t, messages, "kept, but unstable")
+	})
+}
+
+func TestProtectOfAProjectAcceptsNoReleasedUnstableCopy(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, sim.NewTopology(5), func(t *testing.T, federation *simtest.Federation) {
+		stopOverwrites := sync.OnceFunc(saveUnstableFile(t, federation))
+		defer stopOverwrites()
+		profilePath := federation.GetUserProfile("site01")
+		federation.RunAsUser(t, "site01", "project", "create", "paper")
+		federation.RunAsUser(t, "site01", "project", "add", "paper", "instrument:", "--no-scan")
+		federation.RunAsUser(t, "site01", "unprotect", "instrument:status")
+		assert.Contains(t, string(federation.RequireExit(t, 5, profilePath, "protect", "paper:").Stderr), "kept, but unstable")
+
+		// A stable read of the same content removes the mark.
+		output := filepath.Join(t.TempDir(), "output")
+		federation.RequireExit(t, 5, profilePath, "fetch", "instrument:", output)
+		stopOverwrites()
+		data, err := os.ReadFile(filepath.Join(output, "status"))
+		require.NoError(t, err)
+		federation.WriteFiles(t, "instrument", map[string][]byte{"status": data})
+		federation.RunAsUser(t, "site01", "protect", "instrument:status")
+		federation.RunAsUser(t, "site01", "protect", "paper:")
+		assert.Equal(t, data, federation.RunAsUser(t, "site01", "cat", "paper:instrument/status", "--source", "durable").Stdout)
 	})
 }

@@ -101,11 +101,13 @@ type StoredBlob struct {
 	// Of the content.
 	Size uint64 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	// Contains the recorded region of each of its stripes.
-	Region        string `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
-	CopyCount     uint64 `protobuf:"varint,4,opt,name=copy_count,json=copyCount,proto3" json:"copy_count,omitempty"`
-	RangeCount    uint64 `protobuf:"varint,5,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Region     string `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
+	CopyCount  uint64 `protobuf:"varint,4,opt,name=copy_count,json=copyCount,proto3" json:"copy_count,omitempty"`
+	RangeCount uint64 `protobuf:"varint,5,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	// It has had a copy that was read without a lease, so a project's new copy needs a read of its original.
+	HadUnstableCopy bool `protobuf:"varint,320,opt,name=had_unstable_copy,json=hadUnstableCopy,proto3" json:"had_unstable_copy,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoredBlob) Reset() {
@@ -171,6 +173,13 @@ func (x *StoredBlob) GetRangeCount() uint64 {
 		return x.RangeCount
 	}
 	return 0
+}
+
+func (x *StoredBlob) GetHadUnstableCopy() bool {
+	if x != nil {
+		return x.HadUnstableCopy
+	}
+	return false
 }
 
 // LinkCopiesCommand belongs to a session.
@@ -737,7 +746,7 @@ const file_fedstore_v1_blob_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\v2\x17.fedstore.v1.BlobRecordR\x06record\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x03 \x01(\x06R\tsessionId\x12\x15\n" +
-	"\x06key_id\x18\x04 \x01(\x04R\x05keyId\"\x9f\x01\n" +
+	"\x06key_id\x18\x04 \x01(\x04R\x05keyId\"\xcc\x01\n" +
 	"\n" +
 	"StoredBlob\x12%\n" +
 	"\x04blob\x18\x01 \x01(\v2\x11.fedstore.v1.BlobR\x04blob\x12\x12\n" +
@@ -746,7 +755,8 @@ const file_fedstore_v1_blob_proto_rawDesc = "" +
 	"\n" +
 	"copy_count\x18\x04 \x01(\x04R\tcopyCount\x12\x1f\n" +
 	"\vrange_count\x18\x05 \x01(\x04R\n" +
-	"rangeCount\"\xe3\x01\n" +
+	"rangeCount\x12+\n" +
+	"\x11had_unstable_copy\x18\xc0\x02 \x01(\bR\x0fhadUnstableCopy\"\xe3\x01\n" +
 	"\x11LinkCopiesCommand\x12\x14\n" +
 	"\x05items\x18\x01 \x01(\fR\x05items\x12&\n" +
 	"\x0fretain_until_ns\x18\x02 \x01(\x03R\rretainUntilNs\x125\n" +

@@ -309,3 +309,19 @@ func TestVersionOneRefusesBlobs(t *testing.T) {
 	_, err := f.Execute(command)
 	require.ErrorContains(t, err, "stripe format version is 2")
 }
+
+func TestProjectLinksNoNewPathToTheBlobOfAnUnstableCopy(t *testing.T) {
+	f := blobFixture{newRegionFixture(t, version.V4)}
+	unstable, stable := newFile("status", 10), newFile("stable", 20)
+	items := []*pb.PackItem{durabilitytest.NewBlobItem(stable, 1000), durabilitytest.NewBlobItem(unstable, 1000)}
+	command := durabilitytest.NewCommitCommand(f.reserveRecords(sessionID, wideRegion, items...), items)
+	command.GetCommitStripe().UnstablePaths = [][]byte{unstable.Path}
+	require.Empty(t, f.requireApplied(command).RefusedIndexes)
+	alias := renameFile(unstable, "alias")
+	require.Equal(t, []uint32{0}, f.linkFiles(alias, renameFile(stable, "duplicate"), unstable))
+
+	f.saveBlobs(wideRegion, alias)
+	saved, err := contentstate.GetCopy(f.Reader, collectionID, alias.Path, alias.Hash)
+	require.NoError(t, err)
+	require.False(t, saved.IsUnstable, "an upload has read its original")
+}

@@ -27,6 +27,9 @@ var errFilesChanged = errcode.New(errcode.Unavailable, "files kept changing betw
 var errSavedUnstable = errcode.New(errcode.Corrupt, "it is saved, but unstable: it kept changing, and the agent got no "+
 	"lease on it, so its copy may mix several versions")
 
+var errKeptUnstable = errcode.New(errcode.Corrupt, "its durable copy is kept, but unstable, so it may mix several versions: "+
+	"once the file has stopped changing, protect it in its collection, and update the project")
+
 // unleasedPaths has the files that have failed in one protect although it tried a lease. Its later stages save them
 // without one. changingPaths.mutex guards it.
 type unleasedPaths struct {

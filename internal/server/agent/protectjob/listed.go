@@ -196,6 +196,9 @@ func (j *protectJob) planListedFiles(
 			}
 		}
 		if !usesCopy {
+			if entry.IsUnstable { // Saving the copy again keeps its mark.
+				j.reporter.addFailure(string(entry.File.Path), errKeptUnstable)
+			}
 			listing.addPath(entry.File.Path)
 			return unsaved.addFile(entry.File)
 		}

@@ -146,9 +146,7 @@ func (r *protectReporter) addExistingCopy(entry *pb.Entry) {
 			"its durable copy is kept, but lacks a site or a disk, and the origin no longer has this version: "+
 				"run protect again when the copy is fully redundant"))
 	} else if entry.IsUnstable {
-		r.addFailureLocked(string(entry.File.Path), errcode.New(errcode.Corrupt,
-			"its durable copy is kept, but unstable, so it may mix several versions: once the file has stopped changing, "+
-				"protect it in its collection, and update the project"))
+		r.addFailureLocked(string(entry.File.Path), errKeptUnstable)
 	} else if (!entry.Durable || entry.IsUnverified && !entry.IsPinned) && !entry.File.Type.IsDirectory() {
 		r.reusedFileCount, r.reusedBytes = r.reusedFileCount+1, r.reusedBytes+entry.File.Size
 	}

@@ -238,7 +238,7 @@ func (w *blobWriter) createBlob(stripe *pb.Stripe, item *pb.PackItem, plan *blob
 		},
 	}}
 	if plan.existing != nil {
-		created.CopyCount = plan.existing.CopyCount
+		created.CopyCount, created.HadUnstableCopy = plan.existing.CopyCount, plan.existing.HadUnstableCopy
 		if err := w.removeRanges(plan.existing); err != nil {
 			return nil, err
 		}

@@ -57,6 +57,13 @@ func (t *Transaction) LinkCopies(caller SessionCaller, command *pb.LinkCopiesCom
 	}
 	for i, file := range files {
 		blob, err := w.blobs.findUsableBlob(w.judge, file, command.CollectionRegion)
+		// A project's protect scans nothing, and the index may have this hash only from a read without a lease.
+		if blob != nil && blob.HadUnstableCopy && command.Purpose == pb.SessionPurpose_SESSION_PURPOSE_PROJECT {
+			var existing *pb.DurableCopy
+			if existing, err = GetCopy(w.Tx, file.CollectionId, file.Path, file.Hash); existing == nil {
+				blob = nil
+			}
+		}
 		if blob != nil {
 			err = w.addCopy(file, copyContent{blob: blob, region: blob.Region}, false)
 		} else {

@@ -53,6 +53,7 @@ func (w *blobWriter) markChanged(blob *Blob) {
 func (w *blobWriter) attachCopy(durableCopy *pb.DurableCopy, blob *Blob) {
 	durableCopy.IsBlob, durableCopy.Region = true, blob.Region
 	blob.CopyCount++
+	blob.HadUnstableCopy = blob.HadUnstableCopy || durableCopy.IsUnstable
 	w.markChanged(blob)
 }
 
