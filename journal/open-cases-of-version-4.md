@@ -21,3 +21,5 @@ Independent testers (models) reported these.
 | A small protect with a retention, or with a site already down, can still wait 12 s when its leaders' site fails | By reading. Not fixed |
 | The model does not see the copies that `unprotect` has released, and seed 4 of its project links raises a false alarm | Gaps of the test |
 | `audit PROJECT:PATH` omits the key reads that concern only a duplicate file which has left the project | Run. `audit COLLECTION:PATH` and `audit PROJECT` have them |
+| Once a stripe is deleted, `audit COLLECTION:PATH` omits the reads of its seed through a duplicate or a former name, if either path has lost its copy | Run. `audit COLLECTION` has them. [Listing them for every path](bugs/audit/compaction_hides_readers_of_a_duplicate.md) would name false readers |
+| `archive` and `compact` wait while the cores read the base of their incremental backup, which grows with the index: 0.5 to 0.8 s of CPU time for 512 MiB. `archive` waits for at most 10 minutes | Run, on an overloaded machine. Only a read of every byte finds a damaged base, and reusing an earlier read would let one count |
