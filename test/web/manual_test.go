@@ -79,8 +79,8 @@ func TestSettingsOfTheManualPresignAndCopyEveryName(t *testing.T) {
 	manual, err := os.ReadFile("../../docs/guides/s3.md")
 	require.NoError(t, err)
 	var settings, syncRecipe string
-	introduction, _, _ := strings.Cut(string(manual), "\n## ")
-	for line := range strings.Lines(introduction) {
+	awsAndRcloneRecipes, _, _ := strings.Cut(string(manual), "\ns5cmd")
+	for line := range strings.Lines(awsAndRcloneRecipes) {
 		if strings.HasPrefix(line, "aws ") && strings.Contains(line, "s3 sync") && syncRecipe == "" {
 			syncRecipe = strings.ReplaceAll(line, "survey", "study")
 		}
