@@ -127,6 +127,7 @@ func (g *group) stepRaft(message *raftpb.Message) {
 func (g *group) processReady() {
 	for {
 		g.transmitProposals()
+		g.admitCommands()
 		g.appendCommands()
 		if !g.raft.HasReady() {
 			break
@@ -174,6 +175,7 @@ func (r *Replica) ReportApplied(task ApplyTask, state *pb.RaftAppliedState, outc
 	if task.Snapshot != nil {
 		g.finishInstall()
 	} else {
+		g.leadership.admission.appliedBytes[0] += getBulkBytes(task.Entries)
 		hasChangedMembership := g.applyMembershipChanges(task.Entries)
 		g.stepRaft(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: task.Entries})
 		if hasChangedMembership {

@@ -110,9 +110,14 @@ func (l *raftLog) appendEntries(entries []*raftpb.Entry) {
 	}
 }
 
+// getCachedEntries returns the cached entries after previousIndex.
+func (l *raftLog) getCachedEntries(previousIndex uint64) []*raftpb.Entry {
+	return l.cache[len(l.cache)-min(len(l.cache), int(l.lastIndex-previousIndex)):]
+}
+
 // getUncommittedBytes returns the size of the cached entries after the commit index.
 func (l *raftLog) getUncommittedBytes() (sizeBytes int) {
-	for _, entry := range l.cache[len(l.cache)-min(len(l.cache), int(l.lastIndex-l.commit)):] {
+	for _, entry := range l.getCachedEntries(l.commit) {
 		sizeBytes += getEntrySize(entry)
 	}
 	return sizeBytes

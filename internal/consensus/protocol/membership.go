@@ -30,6 +30,7 @@ type leadership struct {
 	heartbeatCount int
 	// acceptedCommands is keyed by the site ID of the proposer.
 	acceptedCommands map[uint32]acceptedCommands
+	admission        admission
 	// recentCommits holds the commit index at each of the last heartbeats.
 	recentCommits [caughtUpHeartbeats]uint64
 	// recentLastIndexes holds the last index at the same times.
@@ -67,6 +68,7 @@ func (g *group) tickLeader() {
 	})
 	state.distantIDs = g.findDistantVoters()
 	g.detectCongestion()
+	g.tickAdmission()
 	state.recentCommits[state.heartbeatCount%caughtUpHeartbeats] = g.log.commit
 	state.heartbeatCount++
 	state.stableHeartbeats++

@@ -201,7 +201,13 @@ func (g *group) receiveCommand(command *pb.RaftCommand) {
 	if !g.isLeader() || !g.stampCommand(command) || !g.leadership.acceptCommand(command) {
 		return
 	}
-	g.omitAppliedBody(command)
+	if g.omitAppliedBody(command); !g.holdCommand(command) {
+		g.queueCommand(command)
+	}
+}
+
+// queueCommand adds a stamped command to the next append.
+func (g *group) queueCommand(command *pb.RaftCommand) {
 	data := encodeCommand(command)
 	state := &g.proposals
 	state.unappended, g.isDirty = append(state.unappended, &raftpb.Entry{Data: data}), true
