@@ -860,7 +860,9 @@ type RaftAnswer struct {
 	// Term of the entry at commit, for a restarted replica. Version 1 omits it.
 	CommitTerm uint64 `protobuf:"varint,10,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
 	// For a restarted replica: the answerer has finished its own recovery. Version 1 omits it.
-	HasRecovered  bool `protobuf:"varint,11,opt,name=has_recovered,json=hasRecovered,proto3" json:"has_recovered,omitempty"`
+	HasRecovered bool `protobuf:"varint,11,opt,name=has_recovered,json=hasRecovered,proto3" json:"has_recovered,omitempty"`
+	// The answerer leads, and bulk commands wait for its link. Learners then pull from followers. Versions up to 3 omit it.
+	IsBacklogged  bool `protobuf:"varint,12,opt,name=is_backlogged,json=isBacklogged,proto3" json:"is_backlogged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -968,6 +970,13 @@ func (x *RaftAnswer) GetCommitTerm() uint64 {
 func (x *RaftAnswer) GetHasRecovered() bool {
 	if x != nil {
 		return x.HasRecovered
+	}
+	return false
+}
+
+func (x *RaftAnswer) GetIsBacklogged() bool {
+	if x != nil {
+		return x.IsBacklogged
 	}
 	return false
 }
@@ -2262,7 +2271,7 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12&\n" +
 	"\x0fvoter_set_index\x18\x03 \x01(\x04R\rvoterSetIndex\x12#\n" +
 	"\ris_background\x18\x04 \x01(\bR\fisBackground\x12$\n" +
-	"\x0evoter_set_term\x18\x05 \x01(\x04R\fvoterSetTerm\"\x93\x03\n" +
+	"\x0evoter_set_term\x18\x05 \x01(\x04R\fvoterSetTerm\"\xb8\x03\n" +
 	"\n" +
 	"RaftAnswer\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
@@ -2278,7 +2287,8 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\vcommit_term\x18\n" +
 	" \x01(\x04R\n" +
 	"commitTerm\x12#\n" +
-	"\rhas_recovered\x18\v \x01(\bR\fhasRecovered\"s\n" +
+	"\rhas_recovered\x18\v \x01(\bR\fhasRecovered\x12#\n" +
+	"\ris_backlogged\x18\f \x01(\bR\fisBacklogged\"s\n" +
 	"\bRaftPull\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x18\n" +

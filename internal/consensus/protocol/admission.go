@@ -18,6 +18,8 @@ const (
 	// windowHeartbeats is the time whose applied bytes are the window. It exceeds a commit's latency, so that the window
 	// grows until the link or Apply is the limit.
 	windowHeartbeats = 2
+	// backlogTicks is how long learners keep pulling after commands last waited for the leader's link.
+	backlogTicks = 5 * pingTicks
 )
 
 // admission is a leader's queue of commands, within one term.
@@ -28,6 +30,9 @@ type admission struct {
 	lastSiteID uint32
 	// appliedBytes has the bulk entries that were applied in each of the last heartbeats, the current one first.
 	appliedBytes [windowHeartbeats]int
+	// backloggedHeartbeats counts the successive heartbeats at which commands waited for replication.
+	backloggedHeartbeats int
+	backloggedUntilTick  uint64
 }
 
 func isBulkCommand(command *pb.RaftCommand) bool {
@@ -80,9 +85,14 @@ func (g *group) admitCommands() {
 	}
 }
 
+// getBacklogBytes returns the size of the admitted bulk commands after previousIndex.
+func (g *group) getBacklogBytes(previousIndex uint64) int {
+	return getBulkBytes(g.log.getCachedEntries(previousIndex)) + getBulkBytes(g.proposals.unappended)
+}
+
 func (g *group) hasRoom(command *pb.RaftCommand) bool {
 	state := &g.leadership.admission
-	backlogBytes := getBulkBytes(g.log.getCachedEntries(g.applied.GetIndex())) + getBulkBytes(g.proposals.unappended)
+	backlogBytes := g.getBacklogBytes(g.applied.GetIndex())
 	windowBytes := 0
 	for _, sizeBytes := range state.appliedBytes {
 		windowBytes += sizeBytes
@@ -96,4 +106,11 @@ func (g *group) tickAdmission() {
 	state := &g.leadership.admission
 	copy(state.appliedBytes[1:], state.appliedBytes[:])
 	state.appliedBytes[0] = 0
+	state.backloggedHeartbeats++
+	if len(state.queues) == 0 || g.getBacklogBytes(g.applied.GetIndex()) > g.getBacklogBytes(g.log.commit) {
+		state.backloggedHeartbeats = 0 // Nothing waits, or it waits for Apply.
+	}
+	if state.backloggedHeartbeats >= congestedHeartbeats {
+		state.backloggedUntilTick = g.replica.tickCount + backlogTicks
+	}
 }

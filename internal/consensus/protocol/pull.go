@@ -14,6 +14,7 @@ import (
 // leaves the leader's site once per voter and not once per site. It stays a Raft learner: it hears
 // heartbeats, and answers them with MsgUnreachable, which pauses the leader's appends. To be
 // promoted, or when no source has the entries that it needs, it answers normally again.
+// A learner of the durability group pulls only while its leader is backlogged, since a relay delays each entry.
 const (
 	// nearbySourceCount is the number of nearest voters over which a learner spreads its groups.
 	nearbySourceCount = 3
@@ -39,6 +40,8 @@ type pulling struct {
 	rotation int
 	// sourceCommits has the commit index in each voter's last answer, by site.
 	sourceCommits map[uint32]uint64
+	// isLeaderBacklogged is from the leader's last answer.
+	isLeaderBacklogged bool
 }
 
 // feed is a source's side.
@@ -68,11 +71,14 @@ func (g *group) recordPullingLearner(notice *raftpb.Message) {
 	g.raft.ReportUnreachable(notice.GetFrom())
 }
 
-func (g *group) recordSourceCommit(p *peer, commit uint64) {
+func (g *group) recordSourceAnswer(p *peer, answer *pb.RaftAnswer) {
+	if p.boot.GetRaftId() == g.leaderID {
+		g.pulling.isLeaderBacklogged = answer.GetIsBacklogged()
+	}
 	if g.pulling.sourceCommits == nil {
 		g.pulling.sourceCommits = map[uint32]uint64{}
 	}
-	g.pulling.sourceCommits[p.siteID] = commit
+	g.pulling.sourceCommits[p.siteID] = answer.GetCommit()
 }
 
 // maintainPulls expires feeds, and chooses and renews this replica's source.
@@ -88,7 +94,7 @@ func (g *group) maintainPulls() {
 	}
 	sourceID := uint32(0)
 	// A replica that has to catch up starts with the leader, which can send a snapshot.
-	if GetLane(g.id) == IndexLane && slices.Contains(g.applied.GetMembership().GetLearners(), r.options.RaftID) && !slices.Contains(r.targetVoters, r.siteID) &&
+	if (GetLane(g.id) == IndexLane || state.isLeaderBacklogged) && slices.Contains(g.applied.GetMembership().GetLearners(), r.options.RaftID) && !slices.Contains(r.targetVoters, r.siteID) &&
 		!g.recovery.isActive && g.snapshots.installingIndex == 0 && (state.sourceID != 0 || !isLagging && state.dueIndex != 0) {
 		sourceID = g.chooseSource()
 	}
@@ -222,7 +228,7 @@ func (g *group) feedLearners() {
 		p := g.replica.getPeer(f.siteID)
 		for p != nil && f.sentIndex < lastIndex && f.inflightBytes < maxInflightBytes {
 			relay, sizeBytes := g.makeRelay(f.sentIndex, lastIndex)
-			envelope := g.replica.getDeferrableOutbox(p, IndexLane, sizeBytes)
+			envelope := g.replica.getDeferrableOutbox(p, GetLane(g.id), sizeBytes)
 			envelope.Relays = append(envelope.Relays, relay)
 			if relay.GetReject() {
 				return true

@@ -78,7 +78,7 @@ func (g *group) makeAnswer(round, knownVoterSetIndex uint64) *pb.RaftAnswer {
 	commitTerm, _ := g.log.Term(g.log.commit)
 	answer := &pb.RaftAnswer{
 		Group: g.id, Round: round, Term: g.log.term, LastTerm: last.term, LastIndex: last.index, Commit: g.log.commit,
-		IsLeader: g.role == raft.StateLeader && commitTerm == g.log.term,
+		IsLeader: g.role == raft.StateLeader && commitTerm == g.log.term, IsBacklogged: g.replica.tickCount < g.leadership.admission.backloggedUntilTick,
 	}
 	if round == recoveryRound {
 		answer.CommitTerm, answer.HasRecovered = commitTerm, !g.recovery.isActive

@@ -83,7 +83,7 @@ func (g *group) startReadRound(set *pb.RaftVoterSet) {
 }
 
 func (g *group) receiveReadAnswer(p *peer, answer *pb.RaftAnswer) {
-	g.recordSourceCommit(p, answer.GetCommit())
+	g.recordSourceAnswer(p, answer)
 	g.checkLeaderAnswer(p, answer)
 	g.commitVoterSet(answer.GetAppliedVoterSet())
 	if len(g.reads.rounds) == 0 {
