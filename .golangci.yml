@@ -192,7 +192,7 @@ linters:
             - {pkg: github.com/fedstore/fedstore/internal/server/core/durabilityservice, desc: not a lower package of durabilityservice}
         durability-handlers:
           list-mode: lax
-          files: ["**/durabilityservice/writer/**", "**/durabilityservice/snapshots/**", "**/durabilityservice/retention/**", "**/durabilityservice/repair/**", "**/durabilityservice/archives/**", "**/durabilityservice/quotas/**", "!$test"]
+          files: ["**/durabilityservice/writer/**", "**/durabilityservice/snapshots/**", "**/durabilityservice/retention/**", "**/durabilityservice/repair/**", "**/durabilityservice/archives/**", "**/durabilityservice/quotas/**", "**/durabilityservice/uploads/**", "!$test"]
           allow:
             - github.com/fedstore/fedstore/internal/server/core/durabilityservice/local
             - github.com/fedstore/fedstore/internal/server/core/durabilityservice/backups

@@ -15,6 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/retry"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
+	"github.com/fedstore/fedstore/internal/network/bandwidth"
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
@@ -62,7 +63,7 @@ func (n *Node) applyRegistry(ctx context.Context) {
 	})
 	for _, site := range registry.GetSites() {
 		if site.GetId() == n.config.SiteID {
-			n.snapshotLimiter.SetLimit(snapshotLinkShare * rate.Limit(cmp.Or(site.GetLinkBytesPerSecond(), defaultLinkBytesPerSecond)))
+			n.snapshotLimiter.SetLimit(snapshotLinkShare * rate.Limit(cmp.Or(site.GetLinkBytesPerSecond(), bandwidth.DefaultLinkBytesPerSecond)))
 		}
 		current, target := n.links[site.GetId()], transport.GetCoreTarget(site)
 		isPeer := site.GetId() != n.config.SiteID && site.GetState() != pb.SiteState_SITE_STATE_LOST && target.Address != "" && n.config.Dialer != nil

@@ -17,6 +17,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
 	"github.com/fedstore/fedstore/internal/consensus/raftstore"
+	"github.com/fedstore/fedstore/internal/network/bandwidth"
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
@@ -78,7 +79,7 @@ func Open(config Config) (*Node, error) {
 		events: make(chan func(), maxQueuedEventCount), links: map[uint32]*link{}, stopped: make(chan struct{}),
 		registrySignal: make(chan struct{}, 1), readSignal: make(chan struct{}, 1),
 		writes: newQueue[protocol.LogWrite](), flushes: newQueue[raftgroup.ID](),
-		snapshotLimiter: rate.NewLimiter(snapshotLinkShare*defaultLinkBytesPerSecond, snapshotBurstBytes),
+		snapshotLimiter: rate.NewLimiter(snapshotLinkShare*bandwidth.DefaultLinkBytesPerSecond, snapshotBurstBytes),
 		snapshotSlots:   make(chan struct{}, maxIndexSnapshotCount),
 	}
 	if err := n.loadReplica(); err != nil {

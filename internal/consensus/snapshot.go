@@ -22,9 +22,8 @@ const (
 	// and durability never wait.
 	maxIndexSnapshotCount = 8
 	// snapshotLinkShare is the part of the site's link that the node's snapshots may take together.
-	snapshotLinkShare         = 0.95
-	defaultLinkBytesPerSecond = 125_000_000 // for a site that declares none
-	snapshotBurstBytes        = 1 << 20
+	snapshotLinkShare  = 0.95
+	snapshotBurstBytes = 1 << 20
 	// snapshotRetryDelay follows a failed transfer.
 	snapshotRetryDelay = 250 * time.Millisecond
 	// snapshotConnectionName keeps the large snapshots, of durability and the index, from delaying entries.

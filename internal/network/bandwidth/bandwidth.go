@@ -14,6 +14,9 @@ import (
 	"github.com/fedstore/fedstore/internal/base/timing"
 )
 
+// DefaultLinkBytesPerSecond applies to a site that declares no rate.
+const DefaultLinkBytesPerSecond = 125_000_000
+
 // requestTimeout bounds a request with its retries. It covers the failover to another core.
 const requestTimeout = 20 * time.Second
 

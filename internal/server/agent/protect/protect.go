@@ -95,6 +95,9 @@ func Run(ctx context.Context, job Job) error {
 	}
 	p := newPipeline(job, pb.NewDurabilityClient(job.Runtime.Core), limits)
 	p.blobs, p.saved = pb.NewBlobsClient(job.Runtime.Core), newOwnerReader(job.Runtime, job.Collection.GetName())
+	if hasVersion4(job.Runtime) {
+		p.uploads = pb.NewUploadsClient(job.Runtime.Core)
+	}
 	return p.runJob(ctx)
 }
 
@@ -110,6 +113,8 @@ type jobPipeline struct {
 	// sendingStripeCount counts the stripes that most stores have yet to acknowledge. At zero, only
 	// slow groups use the uplink.
 	sendingStripeCount atomic.Int32
+	// uploads is nil if the job's stripes need no admission.
+	uploads pb.UploadsClient
 
 	// blobs and saved are nil unless the job writes format 2.
 	blobs   pb.BlobsClient

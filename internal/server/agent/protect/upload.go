@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,6 +38,8 @@ type stripeUpload struct {
 	signals  *stripeSignals
 	// markMostlyAcknowledged is called when more than half of the groups are acknowledged.
 	markMostlyAcknowledged func()
+	// creditedBytes is the sum of those of all attempts.
+	creditedBytes atomic.Uint64
 
 	// mutex guards the fields of attempts that say so, and the slice's elements. Only a group's own
 	// goroutine changes its element.
@@ -83,10 +86,14 @@ func (p *jobPipeline) sendStripe(
 	p.sendingStripeCount.Add(1)
 	upload := &stripeUpload{
 		pipeline: p, stripeID: stripe.GetId(), encoder: newStripeEncoder(payload, geometry, p.workers), signals: signals,
-		markMostlyAcknowledged: sync.OnceFunc(func() { p.sendingStripeCount.Add(-1) }),
-		attempts:               make([]*attempt, geometry.GetGroupCount()),
+		attempts: make([]*attempt, geometry.GetGroupCount()),
 	}
 	upload.encoder.limiter = p.job.Limiter
+	releaseSlot := upload.waitForSlot(ctx)
+	upload.markMostlyAcknowledged = sync.OnceFunc(func() {
+		releaseSlot()
+		p.sendingStripeCount.Add(-1)
+	})
 	defer upload.markMostlyAcknowledged()
 	if err := upload.sendAllGroups(ctx, stripe, reservation.GetLogIndex()); err != nil {
 		return err
@@ -284,6 +291,7 @@ func (u *stripeUpload) creditProgress(current *attempt) {
 	credit := current.stream.sentBytes.Load() * u.getPayloadShare(current) / u.encoder.geometry.GetGroupSize()
 	if increase := credit - current.creditedBytes; increase > 0 {
 		current.creditedBytes = credit
+		u.creditedBytes.Add(increase)
 		u.pipeline.progress.updateCounts(func(counts *pb.ProtectProgress) { counts.SentBytes += increase })
 	}
 }

@@ -30,6 +30,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/repair"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/retention"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/snapshots"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/uploads"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/writer"
 	"github.com/fedstore/fedstore/internal/server/core/keyservice"
 	"github.com/fedstore/fedstore/internal/server/node"
@@ -142,6 +143,7 @@ func registerService(
 	monitor.Register(runtime)
 	pb.RegisterArchivesServer(runtime.Server, archives.NewService(runtime, replica, authorizer, monitor, requester))
 	jobs.Register(runtime, replica, authorizer)
+	uploads.Register(runtime, authorizer)
 	pb.RegisterBlobsServer(runtime.Server, server)
 	pb.RegisterCompactionsServer(runtime.Server, server)
 	pb.RegisterDurabilityServer(runtime.Server, server)

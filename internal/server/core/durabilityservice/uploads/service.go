@@ -1,0 +1,54 @@
+// Package uploads bounds the stripes that the agents of a site send at a time. Each agent paces itself as if it had the
+// whole link, so many of them together overflow its queue, and their timeouts and Raft's expire.
+//
+// The state is in memory, and affects only speed: an agent without an answer sends anyway.
+package uploads
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/network/bandwidth"
+	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers"
+	"github.com/fedstore/fedstore/internal/server/node"
+)
+
+// pollTimeout is below the time after which a caller checks that its core is alive.
+const pollTimeout = 800 * time.Millisecond
+
+type service struct {
+	pb.UnimplementedUploadsServer
+	callers *callers.Authorizer
+	trust   *identity.Trust
+	// queues maps a site's name to its *queue. The agents of a site whose core is down call another core.
+	queues sync.Map
+}
+
+// Register serves pb.UploadsServer on runtime.Server.
+func Register(runtime *node.Runtime, authorizer *callers.Authorizer) {
+	pb.RegisterUploadsServer(runtime.Server, &service{callers: authorizer, trust: runtime.Trust})
+}
+
+// AdmitUpload implements pb.UploadsServer.
+func (s *service) AdmitUpload(ctx context.Context, request *pb.AdmitUploadRequest) (*pb.AdmitUploadResponse, error) {
+	publisher, err := s.callers.RequireUnconfirmedPublisher(ctx)
+	if err != nil {
+		return nil, err
+	}
+	siteQueue, _ := s.queues.LoadOrStore(publisher.Site, &queue{})
+	linkRate := cmp.Or(s.trust.GetSite(publisher.Site).GetLinkBytesPerSecond(), bandwidth.DefaultLinkBytesPerSecond)
+	admitted := siteQueue.(*queue).updateUpload(publisher, request, linkRate)
+	if request.State != pb.AdmitUploadRequest_STATE_WAITING {
+		return &pb.AdmitUploadResponse{}, nil
+	}
+	select {
+	case <-admitted:
+		return &pb.AdmitUploadResponse{IsAdmitted: true}, nil
+	case <-time.After(pollTimeout):
+		return &pb.AdmitUploadResponse{}, nil
+	}
+}
