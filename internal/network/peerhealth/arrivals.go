@@ -10,6 +10,8 @@ const maxReorderedSize = 4 << 20
 type Arrivals struct {
 	Size     int64
 	LastTime time.Time
+	// ContactTime also counts the few bytes of a session's reports. They show that the peer runs.
+	ContactTime time.Time
 }
 
 // SilenceMeter measures the silence of one response. Behind a slow link, many connections deliver bytes for seconds

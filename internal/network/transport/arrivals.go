@@ -14,14 +14,19 @@ const minArrivalSize = 512
 // arrivalCounter counts the bulk bytes from one peer. A nil one counts nothing.
 type arrivalCounter struct {
 	creationTime time.Time
-	// lastTime is in nanoseconds since creationTime.
-	size, lastTime atomic.Int64
+	// lastTime and contactTime are in nanoseconds since creationTime.
+	size, lastTime, contactTime atomic.Int64
 }
 
 func (c *arrivalCounter) addBytes(size int) {
-	if c != nil && size >= minArrivalSize {
+	if c == nil || size <= 0 {
+		return
+	}
+	now := int64(time.Since(c.creationTime))
+	c.contactTime.Store(now)
+	if size >= minArrivalSize {
 		c.size.Add(int64(size))
-		c.lastTime.Store(int64(time.Since(c.creationTime)))
+		c.lastTime.Store(now)
 	}
 }
 
@@ -41,5 +46,8 @@ func (d *Dialer) GetArrivals(peer principal.Principal) peerhealth.Arrivals {
 		return peerhealth.Arrivals{}
 	}
 	counter := value.(*arrivalCounter)
-	return peerhealth.Arrivals{Size: counter.size.Load(), LastTime: counter.creationTime.Add(time.Duration(counter.lastTime.Load()))}
+	return peerhealth.Arrivals{
+		Size: counter.size.Load(), LastTime: counter.creationTime.Add(time.Duration(counter.lastTime.Load())),
+		ContactTime: counter.creationTime.Add(time.Duration(counter.contactTime.Load())),
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/network/peerhealth"
 	"github.com/fedstore/fedstore/internal/network/storeclient"
+	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
 // These values affect only speed. A wrong decision costs encoding or sending one group again.
@@ -23,8 +24,8 @@ const (
 	minDetachDelay     = 150 * time.Millisecond
 	detachDelayDivisor = 10
 
-	// A store is probed after probeDelay without contact. It has failed after idleTimeout, if most
-	// other stores are in contact, and in any case after stallTimeout without progress.
+	// A store is probed after probeDelay without contact, or half of stallTimeout without progress. It has failed
+	// after idleTimeout without contact, if most other stores are in contact, and in any case after stallTimeout.
 	probeDelay   = time.Second
 	idleTimeout  = 3 * time.Second
 	stallTimeout = 40 * time.Second
@@ -155,12 +156,19 @@ func (m *attemptMonitor) observeStream() {
 	stream := m.attempt.stream
 	if sentBytes := stream.sentBytes.Load(); sentBytes > m.sentBytes || stream.isStarved.Load() {
 		m.sentBytes, m.lastProgress = sentBytes, time.Now()
-		m.recordContact()
+		m.recordContact(m.lastProgress)
+	}
+	// Behind a full queue, a row and a probe's new connection each take seconds, while the store's reports still arrive.
+	if m.upload.encoder.geometry.GetGroupSize() > maxSmallGroupSize {
+		m.recordContact(m.upload.pipeline.dialer.GetArrivals(transport.GetStoreTarget(m.attempt.getGroup()).Peer).ContactTime)
 	}
 }
 
-func (m *attemptMonitor) recordContact() {
-	m.lastContact = time.Now()
+func (m *attemptMonitor) recordContact(contactTime time.Time) {
+	if !contactTime.After(m.lastContact) {
+		return
+	}
+	m.lastContact = contactTime
 	m.upload.mutex.Lock()
 	defer m.upload.mutex.Unlock()
 	m.attempt.lastContact = m.lastContact
@@ -200,7 +208,7 @@ func (m *attemptMonitor) probeStore(ctx context.Context) (isAnswered bool) {
 	if err != nil && errcode.Get(err) != errcode.NotFound {
 		return false
 	}
-	m.recordContact()
+	m.recordContact(m.lastProbe)
 	if status.GetGeneration() == m.attempt.getGroup().GetGeneration() && status.GetWrittenBytes() > m.writtenBytes {
 		m.writtenBytes, m.lastProgress = status.GetWrittenBytes(), m.lastProbe
 	}
@@ -208,7 +216,7 @@ func (m *attemptMonitor) probeStore(ctx context.Context) (isAnswered bool) {
 }
 
 func (m *attemptMonitor) checkLiveness(ctx context.Context) error {
-	if time.Since(m.lastContact) < probeDelay || time.Since(m.lastProbe) < rateInterval {
+	if time.Since(m.lastContact) < probeDelay && time.Since(m.lastProgress) < stallTimeout/2 || time.Since(m.lastProbe) < rateInterval {
 		return nil
 	}
 	m.probeStore(ctx)

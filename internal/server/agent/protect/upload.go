@@ -63,7 +63,7 @@ type attempt struct {
 	// The remaining fields require stripeUpload.mutex.
 	acknowledgement *pb.GroupAcknowledgement
 	duration        time.Duration
-	// lastContact is the last time at which the store took bytes or answered a probe.
+	// lastContact is the last time at which the store took or sent bytes.
 	lastContact time.Time
 }
 
