@@ -14,20 +14,6 @@ sites=(site{01..14}) size=$((${SIZE_MB:-100} * 1000000)) receiver_pids=()
 [[ $2 == all-sites ]] || size=$((size / 10))
 trap 'kill "${receiver_pids[@]}" 2>/dev/null || true; touch idle; wait; remove_work_directory' EXIT
 
-# run_concurrently FUNCTION ARGUMENT... calls the function for each argument, and fails if one call fails.
-run_concurrently() {
-  local argument pid pids=()
-  for argument in "${@:2}"; do "$1" "$argument" & pids+=($!); done
-  for pid in "${pids[@]}"; do wait "$pid"; done
-}
-
-# print_duration LABEL COMMAND...
-print_duration() {
-  local start=$EPOCHREALTIME
-  "${@:2}"
-  awk -v label="$1" -v start="$start" -v end="$EPOCHREALTIME" 'BEGIN { printf "%s %.2f s\n", label, end - start }'
-}
-
 run_quietly() { local output; output=$(run_as "$@" 2>&1) || { echo "$output" >&2; return 1; }; }
 record_failure() { touch failed; }
 read_small_file() { run_as site14-user cat site01-study:site01/small | cmp - data/site01/small || record_failure; }

@@ -28,6 +28,20 @@ run_in_site() { local network_prefix; select_network "$1"; "${network_prefix[@]}
 # run_as PROFILE ARGUMENT... runs fedstore with a profile of the simulation, such as site01-user.
 run_as() { run_in_site "${1%%-*}" "$fedstore" --profile "$work_directory/sim/profiles/$1" "${@:2}"; }
 
+# run_concurrently FUNCTION ARGUMENT... calls the function for each argument, and fails if one call fails.
+run_concurrently() {
+  local argument pid pids=()
+  for argument in "${@:2}"; do "$1" "$argument" & pids+=($!); done
+  for pid in "${pids[@]}"; do wait "$pid"; done
+}
+
+# print_duration LABEL COMMAND...
+print_duration() {
+  local start=$EPOCHREALTIME
+  "${@:2}"
+  awk -v label="$1" -v start="$start" -v end="$EPOCHREALTIME" 'BEGIN { printf "%s %.2f s\n", label, end - start }'
+}
+
 print_unshaped_links() { printf 'link_mbit = 0\nround_trip_ms = 0\n'; }
 
 # print_sites COUNT prints the topology's entries of site01 and the following sites.

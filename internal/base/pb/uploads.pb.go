@@ -75,7 +75,7 @@ type AdmitUploadRequest struct {
 	StripeId    uint64                   `protobuf:"varint,1,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
 	PayloadSize uint64                   `protobuf:"varint,2,opt,name=payload_size,json=payloadSize,proto3" json:"payload_size,omitempty"`
 	State       AdmitUploadRequest_State `protobuf:"varint,3,opt,name=state,proto3,enum=fedstore.v1.AdmitUploadRequest_State" json:"state,omitempty"`
-	// The payload bytes that the upload has sent in each second, on average.
+	// The bytes of fragments that the upload has sent in each second, on average.
 	BytesPerSecond uint64 `protobuf:"varint,4,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -72,7 +72,7 @@ func TestLeaderOnAnUndeclaredLowBandwidthLinkHandsOverARescan(t *testing.T) {
 			w.Propose(publisher, indexGroup, nil, batch, proposeBatch)
 		}
 	}
-	w.LimitIndexRate(leader, 2_500_000)
+	w.LimitEntryRate(leader, 2_500_000)
 	for range 16 {
 		proposeBatch(nil, nil)
 	}

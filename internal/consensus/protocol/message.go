@@ -40,6 +40,10 @@ func (g *group) sendMessage(message *raftpb.Message) {
 	case raftpb.MsgApp:
 		encoded.Entries, sizeBytes = encodeEntries(message.GetEntries())
 		lane, isDue = GetLane(g.id), sizeBytes > 0 && !slices.Contains(g.leadership.distantIDs, message.GetTo())
+		// Raft repeats a probe at each heartbeat until it is answered, which would queue more than a slow link carries.
+		if sizeBytes >= minBulkCommandBytes && g.getProgress(message.GetTo()).State == tracker.StateProbe {
+			encoded.Entries, sizeBytes = nil, 0
+		}
 	case raftpb.MsgHeartbeat:
 		isDue = isVoter(g.getVoterSet(), message.GetTo()) || slices.Contains(g.leadership.probedIDs, message.GetTo())
 		if !isDue && r.tickCount%pingTicks >= heartbeatTicks {

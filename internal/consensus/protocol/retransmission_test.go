@@ -47,7 +47,7 @@ func commitOverSlowLink(
 func TestLeaderOnASlowLinkAppendsEachCommandOnce(t *testing.T) {
 	t.Parallel()
 	sentCount, appendedCount := commitOverSlowLink(t, 10, 10_000, func(w *simulation.World, leader, _ uint32) {
-		w.LimitIndexRate(leader, 10_000)
+		w.LimitEntryRate(leader, 10_000)
 	})
 	require.Greater(t, sentCount, 10)
 	require.Equal(t, 10, appendedCount)
@@ -56,7 +56,7 @@ func TestLeaderOnASlowLinkAppendsEachCommandOnce(t *testing.T) {
 func TestProposerOnASlowLinkSendsEachCommandOnce(t *testing.T) {
 	t.Parallel()
 	sentCount, _ := commitOverSlowLink(t, 4, 1<<20, func(w *simulation.World, _, proposer uint32) {
-		w.LimitIndexRate(proposer, 300_000)
+		w.LimitEntryRate(proposer, 300_000)
 	})
 	require.Equal(t, 4, sentCount)
 }

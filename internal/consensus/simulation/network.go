@@ -23,14 +23,14 @@ type network struct {
 	uplinks map[uint32]*uplink
 }
 
-// uplink carries the index lanes of a site, one envelope at a time.
+// uplink carries the durability and index lanes of a site, one envelope at a time.
 type uplink struct {
 	bytesPerSecond int
 	busyUntil      time.Duration
 }
 
-// LimitIndexRate limits what a site sends on its index lanes together.
-func (w *World) LimitIndexRate(siteID uint32, bytesPerSecond int) {
+// LimitEntryRate limits what a site sends on its durability and index lanes together.
+func (w *World) LimitEntryRate(siteID uint32, bytesPerSecond int) {
 	w.network.uplinks[siteID] = &uplink{bytesPerSecond: bytesPerSecond}
 }
 
@@ -80,7 +80,7 @@ func (w *World) sendEnvelope(from uint32, send protocol.Send) {
 	}
 	lane := laneRoute{route{from, send.SiteID}, send.Lane}
 	sentAt := w.now
-	if link := w.network.uplinks[from]; link != nil && send.Lane == protocol.IndexLane {
+	if link := w.network.uplinks[from]; link != nil && send.Lane >= protocol.DurabilityLane {
 		link.busyUntil = max(link.busyUntil, w.now) + time.Duration(send.SizeBytes)*time.Second/time.Duration(link.bytesPerSecond)
 		sentAt = link.busyUntil
 	}

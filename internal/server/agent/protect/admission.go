@@ -40,7 +40,7 @@ func (u *stripeUpload) waitForSlot(ctx context.Context) (release func()) {
 		// A cancelled renewal could reach the core after the end.
 		callContext, start := context.WithoutCancel(ctx), time.Now()
 		for timing.Sleep(slotContext, slotRenewalInterval) == nil {
-			_, _ = reportState(callContext, pb.AdmitUploadRequest_STATE_SENDING, float64(u.creditedBytes.Load())/time.Since(start).Seconds())
+			_, _ = reportState(callContext, pb.AdmitUploadRequest_STATE_SENDING, float64(u.sentBytes.Load())/time.Since(start).Seconds())
 		}
 		_, _ = reportState(callContext, pb.AdmitUploadRequest_STATE_ENDED, 0)
 	}()

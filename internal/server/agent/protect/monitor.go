@@ -155,6 +155,7 @@ func (m *attemptMonitor) observeStream() {
 	m.upload.creditProgress(m.attempt)
 	stream := m.attempt.stream
 	if sentBytes := stream.sentBytes.Load(); sentBytes > m.sentBytes || stream.isStarved.Load() {
+		m.upload.sentBytes.Add(sentBytes - m.sentBytes)
 		m.sentBytes, m.lastProgress = sentBytes, time.Now()
 		m.recordContact(m.lastProgress)
 	}

@@ -38,8 +38,8 @@ type stripeUpload struct {
 	signals  *stripeSignals
 	// markMostlyAcknowledged is called when more than half of the groups are acknowledged.
 	markMostlyAcknowledged func()
-	// creditedBytes is the sum of those of all attempts.
-	creditedBytes atomic.Uint64
+	// sentBytes counts the fragments' bytes of all attempts.
+	sentBytes atomic.Uint64
 
 	// mutex guards the fields of attempts that say so, and the slice's elements. Only a group's own
 	// goroutine changes its element.
@@ -291,7 +291,6 @@ func (u *stripeUpload) creditProgress(current *attempt) {
 	credit := current.stream.sentBytes.Load() * u.getPayloadShare(current) / u.encoder.geometry.GetGroupSize()
 	if increase := credit - current.creditedBytes; increase > 0 {
 		current.creditedBytes = credit
-		u.creditedBytes.Add(increase)
 		u.pipeline.progress.updateCounts(func(counts *pb.ProtectProgress) { counts.SentBytes += increase })
 	}
 }

@@ -9,13 +9,14 @@ import (
 )
 
 const (
-	// A site has one slot for each slotBytesPerSecond of its link, and at least minSlotCount. The others fill the link
-	// while one upload connects or waits for its stores' syncs.
-	slotBytesPerSecond = 12_500_000
-	minSlotCount       = 3
-	// While the uploads together use less than half of the link, their disks, limits or machines are the bottleneck. Up to
-	// maxSlotFactor times as many are then admitted. That also bounds them if the link is slower than declared.
-	maxSlotFactor = 4
+	// minSlotCount uploads are always admitted. Two fill the link while one connects or waits for its stores' syncs.
+	minSlotCount = 3
+	// More are admitted while all use less than two thirds of the link, since their disks, limits or machines may be the
+	// bottleneck. Until an upload has measured its rate, it counts with assumedBytesPerSecond or its share.
+	assumedBytesPerSecond = 12_500_000
+	// The link may be slower than declared. Beyond maxSlowCount, each upload needs minBytesPerSecond of the measured total.
+	maxSlowCount      = 12
+	minBytesPerSecond = 3_000_000
 	// Stripes below minLargeSize have slots of their own, so that they do not wait for one of a gigabyte.
 	minLargeSize = 64 << 20
 	// uploadExpiry frees the slot of an agent that is dead or paused.
@@ -27,8 +28,9 @@ type upload struct {
 	owner                 string
 	isLarge, isAdmitted   bool
 	admitted              chan struct{}
-	bytesPerSecond        uint64
-	expiry                time.Time
+	// bytesPerSecond is nil until the upload has measured it.
+	bytesPerSecond *uint64
+	expiry         time.Time
 }
 
 // queue has the uploads of one site, in order of arrival. It is safe for concurrent use.
@@ -53,39 +55,46 @@ func (q *queue) updateUpload(publisher *pb.Publisher, request *pb.AdmitUploadReq
 	current.expiry = now.Add(uploadExpiry)
 	switch request.State {
 	case pb.AdmitUploadRequest_STATE_SENDING: // Another core, or an earlier process, may have admitted it.
-		current.admitUpload(min(request.BytesPerSecond, linkBytesPerSecond))
+		current.admitUpload()
+		current.bytesPerSecond = new(min(request.BytesPerSecond, linkBytesPerSecond))
 	case pb.AdmitUploadRequest_STATE_ENDED:
 		current.expiry = now
 	default:
 	}
 	q.uploads = slices.DeleteFunc(q.uploads, func(u *upload) bool { return !u.expiry.After(now) })
-	slotCount := max(linkBytesPerSecond/slotBytesPerSecond, minSlotCount)
-	for next := q.selectUpload(slotCount, linkBytesPerSecond); next != nil; next = q.selectUpload(slotCount, linkBytesPerSecond) {
-		next.admitUpload(linkBytesPerSecond / slotCount) // until it has measured its rate
+	for next := q.selectUpload(linkBytesPerSecond); next != nil; next = q.selectUpload(linkBytesPerSecond) {
+		next.admitUpload()
 	}
 	return current.admitted
 }
 
-func (u *upload) admitUpload(bytesPerSecond uint64) {
+func (u *upload) admitUpload() {
 	if !u.isAdmitted {
+		u.isAdmitted = true
 		close(u.admitted)
 	}
-	u.isAdmitted, u.bytesPerSecond = true, bytesPerSecond
 }
 
 // selectUpload returns nil, or the first waiting upload that has a slot, of the owners with the fewest admitted ones.
-func (q *queue) selectUpload(slotCount, linkBytesPerSecond uint64) (selected *upload) {
-	countsBySize, countsByOwner, totalRate := map[bool]uint64{}, map[string]int{}, uint64(0)
+func (q *queue) selectUpload(linkBytesPerSecond uint64) (selected *upload) {
+	countsBySize, countsByOwner := map[bool]uint64{}, map[string]int{}
+	var measuredRate, assumedRate uint64
 	for _, current := range q.uploads {
-		if current.isAdmitted {
-			countsBySize[current.isLarge]++
-			countsByOwner[current.owner]++
-			totalRate += current.bytesPerSecond
+		if !current.isAdmitted {
+			continue
+		}
+		countsBySize[current.isLarge]++
+		countsByOwner[current.owner]++
+		if current.bytesPerSecond != nil {
+			measuredRate += *current.bytesPerSecond
+		} else {
+			assumedRate += min(assumedBytesPerSecond, linkBytesPerSecond/minSlotCount)
 		}
 	}
-	hasIdleLink := totalRate < linkBytesPerSecond/2 && countsBySize[false]+countsBySize[true] < maxSlotFactor*slotCount
+	hasIdleLink := measuredRate+assumedRate < linkBytesPerSecond/3*2 &&
+		countsBySize[false]+countsBySize[true] < max(maxSlowCount, measuredRate/minBytesPerSecond)
 	for _, current := range q.uploads {
-		hasSlot := hasIdleLink || countsBySize[current.isLarge] < slotCount
+		hasSlot := hasIdleLink || countsBySize[current.isLarge] < minSlotCount
 		if !current.isAdmitted && hasSlot && (selected == nil || countsByOwner[current.owner] < countsByOwner[selected.owner]) {
 			selected = current
 		}

@@ -1,0 +1,92 @@
+package protect
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/store/storetest"
+)
+
+// admissionFunc is a core that answers whether an upload in a state is admitted.
+type admissionFunc func(pb.AdmitUploadRequest_State) (bool, error)
+
+func (f admissionFunc) AdmitUpload(_ context.Context, request *pb.AdmitUploadRequest, _ ...grpc.CallOption) (*pb.AdmitUploadResponse, error) {
+	isAdmitted, err := f(request.State)
+	return &pb.AdmitUploadResponse{IsAdmitted: isAdmitted}, err
+}
+
+func (f *fixture) requireSavedWith(configure func(*jobPipeline)) {
+	_, err := f.runPipeline(f.Context(), pb.NewDurabilityClient(f.runtime.Core), configure)
+	require.NoError(f, err)
+	require.Equal(f, f.contents, f.restoreFiles())
+}
+
+func TestUploadWaitsForItsSlotAndReportsActivity(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 4, 2, 2)
+	f.addFiles(2 << 20)
+	var reportCount, earlySentBytes atomic.Uint64
+	const waitingReportCount = 5
+	ended := make(chan struct{})
+	f.requireSavedWith(func(p *jobPipeline) {
+		p.job.Report = func(progress *pb.ProtectProgress) {
+			if reportCount.Add(1) <= waitingReportCount {
+				earlySentBytes.Add(progress.SentBytes)
+			}
+		}
+		p.uploads = admissionFunc(func(state pb.AdmitUploadRequest_State) (bool, error) {
+			if state == pb.AdmitUploadRequest_STATE_ENDED {
+				close(ended)
+			}
+			time.Sleep(10 * time.Millisecond)
+			return reportCount.Load() >= waitingReportCount, nil
+		})
+	})
+	require.Zero(t, earlySentBytes.Load())
+	<-ended
+}
+
+func TestUploadProceedsWithoutAdmission(t *testing.T) {
+	t.Parallel()
+	for size, expectsCall := range map[int]bool{1000: false, 2 << 20: true} {
+		f := newFixture(t, 4, 2, 2)
+		f.addFiles(size)
+		var hasCalled atomic.Bool
+		f.requireSavedWith(func(p *jobPipeline) {
+			p.uploads = admissionFunc(func(pb.AdmitUploadRequest_State) (bool, error) {
+				hasCalled.Store(true)
+				return false, errcode.New(errcode.Unavailable, "no core answers")
+			})
+		})
+		require.Equal(t, expectsCall, hasCalled.Load())
+	}
+}
+
+// Behind a full queue, no new connection is established, and the open ones deliver less than a row in idleTimeout.
+func TestStoreBehindAFullQueueHasNotFailed(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 5, 2, 2)
+	f.addFiles(16 << 20)
+	var congestionEnd atomic.Pointer[time.Time]
+	f.interceptUploads("site02", func(sentBytes int) bool {
+		if sentBytes >= 32<<10 {
+			congestionEnd.CompareAndSwap(nil, new(time.Now().Add(idleTimeout+2*time.Second)))
+		}
+		if end := congestionEnd.Load(); end != nil && sentBytes == 0 {
+			time.Sleep(time.Until(*end))
+		} else if end != nil {
+			time.Sleep(min(time.Until(*end), 500*time.Millisecond))
+		}
+		return true
+	})
+	// With another stripe still sending, a slow group is not moved.
+	f.requireSavedWith(func(p *jobPipeline) { p.sendingStripeCount.Add(1) })
+	require.Zero(t, storetest.Query(f.core, func(state *storetest.State) int { return state.ReassignmentCount }))
+}

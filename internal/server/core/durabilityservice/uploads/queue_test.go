@@ -1,0 +1,93 @@
+package uploads
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+const (
+	linkRate  = 12_000_000
+	largeSize = 1 << 30
+
+	waiting, sending, ended = pb.AdmitUploadRequest_STATE_WAITING, pb.AdmitUploadRequest_STATE_SENDING, pb.AdmitUploadRequest_STATE_ENDED
+)
+
+// reportUploads reports the stripes from firstID to lastID of owner, and returns those that are admitted.
+func reportUploads(q *queue, owner string, firstID, lastID uint64, request *pb.AdmitUploadRequest) (admittedIDs []uint64) {
+	for request.StripeId = firstID; request.StripeId <= lastID; request.StripeId++ {
+		select {
+		case <-q.updateUpload(&pb.Publisher{Id: request.StripeId, Owner: owner}, request, linkRate):
+			admittedIDs = append(admittedIDs, request.StripeId)
+		default:
+		}
+	}
+	return admittedIDs
+}
+
+func requestSlots(q *queue, owner string, firstID, lastID uint64) []uint64 {
+	return reportUploads(q, owner, firstID, lastID, &pb.AdmitUploadRequest{State: waiting, PayloadSize: largeSize})
+}
+
+func reportRates(q *queue, firstID, lastID, bytesPerSecond uint64) {
+	reportUploads(q, "alice", firstID, lastID, &pb.AdmitUploadRequest{State: sending, PayloadSize: largeSize, BytesPerSecond: bytesPerSecond})
+}
+
+func TestFreeSlotsGoToTheOwnerWithTheFewest(t *testing.T) {
+	var q queue
+	require.Equal(t, []uint64{1, 2, 3}, requestSlots(&q, "alice", 1, 50))
+	require.Empty(t, requestSlots(&q, "bob", 51, 52))
+	reportUploads(&q, "alice", 1, 2, &pb.AdmitUploadRequest{State: ended})
+	require.Equal(t, []uint64{4}, requestSlots(&q, "alice", 4, 50))
+	require.Equal(t, []uint64{51}, requestSlots(&q, "bob", 51, 52))
+}
+
+func TestSmallerStripesDoNotWaitForLargeOnes(t *testing.T) {
+	var q queue
+	requestSlots(&q, "alice", 1, 50)
+	require.Equal(t, []uint64{51, 52, 53}, reportUploads(&q, "alice", 51, 60, &pb.AdmitUploadRequest{PayloadSize: minLargeSize - 1}))
+}
+
+func TestSlowUploadsAdmitMoreUpToABound(t *testing.T) {
+	var q queue
+	requestSlots(&q, "alice", 1, 50)
+	reportRates(&q, 1, 3, linkRate/4)
+	require.Empty(t, requestSlots(&q, "alice", 4, 50))
+	reportRates(&q, 1, 3, linkRate/5)
+	require.Equal(t, []uint64{4}, requestSlots(&q, "alice", 4, 50))
+	reportRates(&q, 1, maxSlowCount-1, 0)
+	require.Equal(t, []uint64{12}, requestSlots(&q, "alice", 12, 50))
+	reportRates(&q, 12, 12, 0)
+	require.Empty(t, requestSlots(&q, "alice", 13, 50))
+}
+
+func TestOnlyMeasuredRatesRaiseTheBoundOnAFastLink(t *testing.T) {
+	var q queue
+	countAdmitted := func(request *pb.AdmitUploadRequest, stripeCount uint64) int {
+		for request.StripeId = 1; request.StripeId <= stripeCount; request.StripeId++ {
+			q.updateUpload(&pb.Publisher{}, request, 1_250_000_000)
+		}
+		return slices.IndexFunc(q.uploads, func(u *upload) bool { return !u.isAdmitted })
+	}
+	require.Equal(t, maxSlowCount, countAdmitted(&pb.AdmitUploadRequest{State: waiting}, 100))
+	require.Equal(t, maxSlowCount, countAdmitted(&pb.AdmitUploadRequest{State: sending, BytesPerSecond: 1_000_000}, maxSlowCount))
+	require.Equal(t, 48, countAdmitted(&pb.AdmitUploadRequest{State: sending, BytesPerSecond: 12_000_000}, maxSlowCount))
+}
+
+func TestSilentUploadsLoseTheirSlots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var q queue
+		// This core has not admitted them, as after a restart.
+		reportRates(&q, 1, 3, linkRate/3)
+		time.Sleep(uploadExpiry - time.Second)
+		reportRates(&q, 1, 1, linkRate/3)
+		require.Empty(t, requestSlots(&q, "alice", 4, 9))
+		time.Sleep(time.Second)
+		require.Equal(t, []uint64{4, 5}, requestSlots(&q, "alice", 4, 9))
+	})
+}
