@@ -140,8 +140,10 @@ func (x *AdmitUploadRequest) GetBytesPerSecond() uint64 {
 }
 
 type AdmitUploadResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IsAdmitted    bool                   `protobuf:"varint,1,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	IsAdmitted bool                   `protobuf:"varint,1,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
+	// The agents that share the site's link, since they have an admitted upload.
+	SenderCount   uint32 `protobuf:"varint,2,opt,name=sender_count,json=senderCount,proto3" json:"sender_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,6 +185,13 @@ func (x *AdmitUploadResponse) GetIsAdmitted() bool {
 	return false
 }
 
+func (x *AdmitUploadResponse) GetSenderCount() uint32 {
+	if x != nil {
+		return x.SenderCount
+	}
+	return 0
+}
+
 var File_fedstore_v1_uploads_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_uploads_proto_rawDesc = "" +
@@ -196,10 +205,11 @@ const file_fedstore_v1_uploads_proto_rawDesc = "" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_WAITING\x10\x00\x12\x11\n" +
 	"\rSTATE_SENDING\x10\x01\x12\x0f\n" +
-	"\vSTATE_ENDED\x10\x02\"6\n" +
+	"\vSTATE_ENDED\x10\x02\"Y\n" +
 	"\x13AdmitUploadResponse\x12\x1f\n" +
 	"\vis_admitted\x18\x01 \x01(\bR\n" +
-	"isAdmitted2[\n" +
+	"isAdmitted\x12!\n" +
+	"\fsender_count\x18\x02 \x01(\rR\vsenderCount2[\n" +
 	"\aUploads\x12P\n" +
 	"\vAdmitUpload\x12\x1f.fedstore.v1.AdmitUploadRequest\x1a .fedstore.v1.AdmitUploadResponseB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 

@@ -54,7 +54,8 @@ var errDialerClosed = errcode.New(errcode.Unavailable, "the dialer is closed")
 // Dialer opens and pools the outbound connections of one principal. It is safe for concurrent use.
 type Dialer struct {
 	// arrivals maps the principal of each peer of bulk requests to its *arrivalCounter.
-	arrivals sync.Map
+	arrivals    sync.Map
+	linkSharing atomic.Pointer[linkSharing]
 	Traffic  Traffic
 
 	credentials *identity.Credentials

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/network/bandwidth"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/multipath"
 )
@@ -55,10 +57,28 @@ func getLinkRate(credentials *identity.Credentials, trust *identity.Trust) uint6
 	return trust.GetSite(credentials.GetPrincipal().Site).GetLinkBytesPerSecond()
 }
 
+// linkSharing is the last call of ShareLink.
+type linkSharing struct {
+	senderCount uint32
+	expiry      time.Time
+}
+
+// ShareLink states that senderCount processes, this one included, use the site's link for the next duration. The dialer's
+// sessions then start with the rate and the connections of their part of it.
+func (d *Dialer) ShareLink(senderCount uint32, duration time.Duration) {
+	d.linkSharing.Store(&linkSharing{max(senderCount, 1), time.Now().Add(duration)})
+}
+
+func (d *Dialer) getLinkShare() uint64 {
+	rate := getLinkRate(d.credentials, d.trust)
+	if sharing := d.linkSharing.Load(); sharing != nil && sharing.senderCount > 1 && time.Now().Before(sharing.expiry) {
+		return cmp.Or(rate, bandwidth.DefaultLinkBytesPerSecond) / uint64(sharing.senderCount)
+	}
+	return rate
+}
+
 func (d *Dialer) newMultipathPool() *multipath.Pool {
-	return multipath.NewPool(
-		func() uint64 { return getLinkRate(d.credentials, d.trust) },
-		func() int { return min(getConnectionCapacity()/8, maxMultipathConnectionCount) })
+	return multipath.NewPool(d.getLinkShare, func() int { return min(getConnectionCapacity()/8, maxMultipathConnectionCount) })
 }
 
 // canUseMultipath reports whether target is at another site, and probably accepts sessions.

@@ -25,9 +25,13 @@ func (u *stripeUpload) waitForSlot(ctx context.Context) (release func()) {
 	reportState := func(ctx context.Context, state pb.AdmitUploadRequest_State, bytesPerSecond float64) (*pb.AdmitUploadResponse, error) {
 		ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
 		defer cancel()
-		return p.uploads.AdmitUpload(ctx, &pb.AdmitUploadRequest{
+		response, err := p.uploads.AdmitUpload(ctx, &pb.AdmitUploadRequest{
 			StripeId: u.stripeID, PayloadSize: geometry.GetPayloadSize(), State: state, BytesPerSecond: uint64(bytesPerSecond),
 		})
+		if response.GetIsAdmitted() {
+			p.dialer.ShareLink(response.SenderCount, 3*slotRenewalInterval)
+		}
+		return response, err
 	}
 	for {
 		if response, err := reportState(ctx, pb.AdmitUploadRequest_STATE_WAITING, 0); err != nil || response.GetIsAdmitted() {

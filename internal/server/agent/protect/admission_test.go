@@ -8,9 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
 )
 
@@ -74,6 +76,9 @@ func TestStoreBehindAFullQueueHasNotFailed(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 5, 2, 2)
 	f.addFiles(16 << 20)
+	directory := proto.CloneOf(f.runtime.Trust.GetDirectory()) // Version 4 has multipath sessions.
+	directory.Version, directory.FederationVersion = directory.Version+1, version.V4
+	f.runtime.Trust.Update(directory)
 	var congestionEnd atomic.Pointer[time.Time]
 	f.interceptUploads("site02", func(sentBytes int) bool {
 		if sentBytes >= 32<<10 {

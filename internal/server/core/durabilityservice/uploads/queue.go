@@ -68,6 +68,19 @@ func (q *queue) updateUpload(publisher *pb.Publisher, request *pb.AdmitUploadReq
 	return current.admitted
 }
 
+// countSenders returns the number of agents that have an admitted upload.
+func (q *queue) countSenders() uint32 {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	publisherIDs := map[uint64]bool{}
+	for _, current := range q.uploads {
+		if current.isAdmitted {
+			publisherIDs[current.publisherID] = true
+		}
+	}
+	return uint32(len(publisherIDs))
+}
+
 func (u *upload) admitUpload() {
 	if !u.isAdmitted {
 		u.isAdmitted = true

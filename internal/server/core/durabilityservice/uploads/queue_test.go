@@ -42,6 +42,7 @@ func TestFreeSlotsGoToTheOwnerWithTheFewest(t *testing.T) {
 	var q queue
 	require.Equal(t, []uint64{1, 2, 3}, requestSlots(&q, "alice", 1, 50))
 	require.Empty(t, requestSlots(&q, "bob", 51, 52))
+	require.EqualValues(t, 3, q.countSenders())
 	reportUploads(&q, "alice", 1, 2, &pb.AdmitUploadRequest{State: ended})
 	require.Equal(t, []uint64{4}, requestSlots(&q, "alice", 4, 50))
 	require.Equal(t, []uint64{51}, requestSlots(&q, "bob", 51, 52))

@@ -39,16 +39,16 @@ func (s *service) AdmitUpload(ctx context.Context, request *pb.AdmitUploadReques
 	if err != nil {
 		return nil, err
 	}
-	siteQueue, _ := s.queues.LoadOrStore(publisher.Site, &queue{})
+	stored, _ := s.queues.LoadOrStore(publisher.Site, &queue{})
+	siteQueue, response := stored.(*queue), &pb.AdmitUploadResponse{}
 	linkRate := cmp.Or(s.trust.GetSite(publisher.Site).GetLinkBytesPerSecond(), bandwidth.DefaultLinkBytesPerSecond)
-	admitted := siteQueue.(*queue).updateUpload(publisher, request, linkRate)
-	if request.State != pb.AdmitUploadRequest_STATE_WAITING {
-		return &pb.AdmitUploadResponse{}, nil
+	if admitted := siteQueue.updateUpload(publisher, request, linkRate); request.State != pb.AdmitUploadRequest_STATE_ENDED {
+		select {
+		case <-admitted:
+			response.IsAdmitted = true
+		case <-time.After(pollTimeout):
+		}
 	}
-	select {
-	case <-admitted:
-		return &pb.AdmitUploadResponse{IsAdmitted: true}, nil
-	case <-time.After(pollTimeout):
-		return &pb.AdmitUploadResponse{}, nil
-	}
+	response.SenderCount = siteQueue.countSenders()
+	return response, nil
 }
