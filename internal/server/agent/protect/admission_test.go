@@ -76,9 +76,9 @@ func TestStoreBehindAFullQueueHasNotFailed(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 5, 2, 2)
 	f.addFiles(16 << 20)
-	directory := proto.CloneOf(f.runtime.Trust.GetDirectory()) // Version 4 has multipath sessions.
-	directory.Version, directory.FederationVersion = directory.Version+1, version.V4
-	f.runtime.Trust.Update(directory)
+	registry := proto.CloneOf(f.runtime.Trust.GetRegistry()) // Version 4 has multipath sessions.
+	registry.Version, registry.FederationVersion = registry.Version+1, version.V4
+	f.runtime.Trust.Update(registry)
 	var congestionEnd atomic.Pointer[time.Time]
 	f.interceptUploads("site02", func(sentBytes int) bool {
 		if sentBytes >= 32<<10 {
