@@ -103,7 +103,7 @@ func NewDialer(credentials *identity.Credentials, trust *identity.Trust, proxy P
 		bulkPools:      make(map[poolKey]*http.Transport),
 		redirects:      make(map[string]redirect),
 	}
-	d.sessions = d.newMultipathPool()
+	d.sessions = multipath.NewPool(d.getLinkShare, d.getMultipathCapacity)
 	return d
 }
 

@@ -64,21 +64,30 @@ type linkSharing struct {
 }
 
 // ShareLink states that senderCount processes, this one included, use the site's link for the next duration. The dialer's
-// sessions then start with the rate and the connections of their part of it.
+// sessions then have their part of its rate, and of the connections that one process may open.
 func (d *Dialer) ShareLink(senderCount uint32, duration time.Duration) {
 	d.linkSharing.Store(&linkSharing{max(senderCount, 1), time.Now().Add(duration)})
 }
 
-func (d *Dialer) getLinkShare() uint64 {
-	rate := getLinkRate(d.credentials, d.trust)
-	if sharing := d.linkSharing.Load(); sharing != nil && sharing.senderCount > 1 && time.Now().Before(sharing.expiry) {
-		return cmp.Or(rate, bandwidth.DefaultLinkBytesPerSecond) / uint64(sharing.senderCount)
+func (d *Dialer) getSenderCount() int {
+	if sharing := d.linkSharing.Load(); sharing != nil && time.Now().Before(sharing.expiry) {
+		return int(sharing.senderCount)
 	}
-	return rate
+	return 1
 }
 
-func (d *Dialer) newMultipathPool() *multipath.Pool {
-	return multipath.NewPool(d.getLinkShare, func() int { return min(getConnectionCapacity()/8, maxMultipathConnectionCount) })
+func (d *Dialer) getLinkShare() uint64 {
+	rate, senderCount := getLinkRate(d.credentials, d.trust), d.getSenderCount()
+	if senderCount == 1 {
+		return rate
+	}
+	return cmp.Or(rate, bandwidth.DefaultLinkBytesPerSecond) / uint64(senderCount)
+}
+
+// getMultipathCapacity is shared too: a session that starts behind a full queue takes its delay for that of the path, and
+// its losses for a reason to add connections.
+func (d *Dialer) getMultipathCapacity() int {
+	return min(getConnectionCapacity()/8, maxMultipathConnectionCount/d.getSenderCount())
 }
 
 // canUseMultipath reports whether target is at another site, and probably accepts sessions.
