@@ -56,7 +56,7 @@ type Dialer struct {
 	// arrivals maps the principal of each peer of bulk requests to its *arrivalCounter.
 	arrivals    sync.Map
 	linkSharing atomic.Pointer[linkSharing]
-	Traffic  Traffic
+	Traffic     Traffic
 
 	credentials *identity.Credentials
 	trust       *identity.Trust
