@@ -60,9 +60,9 @@ func (a *account) hasMemory() bool { return a.isBelowLimits(100) }
 // canGrantWindow ends before hasMemory, so that few of the permitted frames are refused.
 func (a *account) canGrantWindow() bool { return a.isBelowLimits(75) }
 
-func (a *account) canAddStreams(count int64) bool {
-	peerCount := a.peer.streamCount.Load() + count
-	return peerCount <= reservedStreamCount || peerCount <= maxPeerStreamCount && a.total.streamCount.Load()+count <= maxTotalStreamCount
+func (a *account) canAddStream() bool {
+	peerCount := a.peer.streamCount.Load()
+	return peerCount < reservedStreamCount || peerCount < maxPeerStreamCount && a.total.streamCount.Load() < maxTotalStreamCount
 }
 
 // canAddChunk requires s.mutex. An open stream keeps one partial chunk, so two for each guarantee progress.

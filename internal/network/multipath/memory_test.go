@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -61,7 +62,8 @@ func TestServerBoundsUnacknowledgedBytes(t *testing.T) {
 
 func TestServerBoundsTheStreamsOfEachPeerAndOfAll(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		acceptor := NewAcceptor(func() uint64 { return 0 }, func(int64, *Stream) {})
+		var acceptedCount atomic.Int64
+		acceptor := NewAcceptor(func() uint64 { return 0 }, func(int64, *Stream) { acceptedCount.Add(1) })
 		var sessionCount byte
 		canOpenStreams := func(peerName string, count int64) bool {
 			client, server := net.Pipe()
@@ -71,7 +73,8 @@ func TestServerBoundsTheStreamsOfEachPeerAndOfAll(t *testing.T) {
 			go func() { _, _ = io.Copy(io.Discard, client) }()
 			_, _ = client.Write(message{kind: kindCredit, id: count}.appendTo(message{kind: kindHello}.appendTo(id[:])))
 			synctest.Wait()
-			return len(result) == 0
+			require.Empty(t, result)
+			return acceptedCount.Swap(0) == count
 		}
 		for _, name := range []string{"first", "second"} {
 			require.True(t, canOpenStreams(name, maxPeerStreamCount/2))
@@ -80,6 +83,32 @@ func TestServerBoundsTheStreamsOfEachPeerAndOfAll(t *testing.T) {
 		}
 		require.True(t, canOpenStreams("third", reservedStreamCount))
 		require.False(t, canOpenStreams("third", 1))
+	})
+}
+
+func TestStreamBeyondThePeersLimitEndsAlone(t *testing.T) {
+	p := &path{bytesPerSecond: 6e6, declaredRate: 6e6, serve: serveContent}
+	p.run(t, func(t *testing.T) {
+		stream, expected := p.openStream(t), newContent()
+		defer stream.Close()
+		measureRate(t, stream, expected, time.Second)
+		addOtherStreams := func(count int64) {
+			p.acceptor.mutex.Lock()
+			defer p.acceptor.mutex.Unlock()
+			for _, held := range p.acceptor.peerUsages {
+				held.streamCount.Add(count)
+			}
+		}
+		addOtherStreams(maxPeerStreamCount)
+		refused := p.openStream(t)
+		_, err := refused.Read(make([]byte, 1))
+		require.Equal(t, io.EOF, err)
+		require.NoError(t, refused.Close())
+		require.Positive(t, measureRate(t, stream, expected, time.Second))
+		addOtherStreams(-maxPeerStreamCount)
+		later := p.openStream(t)
+		defer later.Close()
+		require.Positive(t, measureRate(t, later, newContent(), time.Second))
 	})
 }
 

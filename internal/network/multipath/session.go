@@ -273,7 +273,8 @@ func (s *session) handleMessage(source *subflow, next message, payload []byte) e
 	return nil
 }
 
-// findStream returns nil if the stream of next is closed. It requires s.mutex.
+// findStream returns nil if the stream of next is closed. A new one beyond the limits of the account, which other sessions
+// share, ends without a byte. It requires s.mutex.
 func (s *session) findStream(next message) (*Stream, error) {
 	switch newCount := next.id - s.lastStreamID; {
 	case newCount <= 0:
@@ -281,11 +282,16 @@ func (s *session) findStream(next message) (*Stream, error) {
 		return nil, context.Cause(s.ctx)
 	case s.acceptStream == nil || newCount > s.maxStreamCount-int64(len(s.streams)):
 		return nil, next.newError(fmt.Sprintf("opens a stream beyond the limit of %d", s.maxStreamCount))
-	case !s.account.canAddStreams(newCount):
-		return nil, next.newError(fmt.Sprintf("opens a stream beyond the limit of %d for a peer or %d in all", maxPeerStreamCount, maxTotalStreamCount))
+	case int64(len(s.controlMessages)) > s.maxStreamCount:
+		return nil, next.newError(fmt.Sprintf("opens a stream although %d refusals are unread", len(s.controlMessages)))
 	}
 	for s.lastStreamID < next.id {
-		s.acceptStream(s.addStream())
+		if s.account.canAddStream() {
+			s.acceptStream(s.addStream())
+		} else {
+			s.lastStreamID++
+			s.sendControl(message{kind: kindEnd, id: s.lastStreamID})
+		}
 	}
 	return s.streams[next.id], nil
 }
