@@ -10,7 +10,7 @@ select_binary "$1"
 link_mbit=${LINK_MBIT:-100} size=$((${SIZE_MB:-10} * 1000000)) jobs=() agent_pids=()
 printf 'round_trip_ms = 60\nlink_mbit = %d\n[packets]\nloss_percent = 0.01\n' "${DECLARED_MBIT:-$link_mbit}" | start_simulation
 cd "$work_directory"
-trap 'kill "${agent_pids[@]}" 2>/dev/null || true; touch idle; wait; [[ -z ${KEEP:-} ]] || { rm -rf $KEEP; mkdir $KEEP; cp -r sim/logs *.log durations $KEEP; }; remove_work_directory' EXIT
+trap 'kill "${agent_pids[@]}" 2>/dev/null || true; touch idle; wait; remove_work_directory' EXIT
 
 # run_job JOB ARGUMENT... runs fedstore with the profile of the job's agent.
 run_job() { run_as "$1" "${@:2}" >>"$1.log" 2>&1 || { tail -3 "$1.log" >&2; return 1; }; }
@@ -62,4 +62,4 @@ echo "site01 sent $((($(count_sent_bytes) - sent_size) / 1000000)) MB for $((${J
 echo "$(count_log_lines 'reassigning a failed|moving a slow') groups were sent again; $(($(count_log_lines 'new leader') - leader_count)) replicas saw a new leader"
 [[ ! -e failed ]]
 for site in site{01..14}; do run_simulator fault set-link "$site" 1000 >/dev/null; done
-for job in "${jobs[@]}"; do verify_copy "$job"; done
+run_concurrently verify_copy "${jobs[@]}"
