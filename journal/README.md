@@ -139,6 +139,7 @@ names a Go test.
 - [The round trips and the read-ahead of small reads](decisions/read-round-trips.md)
 - [Three terabytes](decisions/three-terabytes.md)
 - [Transport](decisions/transport.md)
+- [Admission of uploads at a site](decisions/upload-admission.md)
 - [Trying the guides as a new user](decisions/guide-trial.md)
 - [Usage and quotas](decisions/quotas.md)
 - [Violations found in identity and transport](decisions/violations-platform.md)

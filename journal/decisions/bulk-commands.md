@@ -59,8 +59,31 @@ machine, on which the old capsules ran in parallel: 15 µs of `Apply` for each f
 
 At 10 Gbit/s, all changes up to e875d9a8 together make the `protect` of 100,000 small files 32% shorter, and that of 4 GiB in large
 files **40% longer**, with 1.8 times the CPU time ([figures](../../docs/performance/turnaround.md#against-6960906)). The loss has not been
-traced to a change. On [slow links](../../docs/performance/protect.md#many-sites-on-slow-links), admission by caller shows no gain: a one-file
-protect still ends with the bulk protects of 13 other sites.
+traced to a change. On [slow links](../../docs/performance/protect.md#many-sites-on-slow-links), admission by caller showed no gain: a one-file
+protect still ended with the bulk protects of 13 other sites.
+
+## Admission at the leader
+
+In that case the log has only 5.9 MB, but its leader sends it 13 times: 91 MB with its own fragments, which take 24 s at 30 Mbit/s. Every caller was
+within its window, and all their entries were in the log before the small job's. The leader now keeps bulk commands in a queue for each site, since a site's
+commands must stay in order, and appends as many bytes as it has applied in the last half second. That needs no declared rate, and no change of proposers or `Apply`.
+A site that is alone gets 1 MiB at once, so that one job does not wait for the window to grow.
+
+Learners pull from followers, as those of the index do, but only while the leader reports that commands wait for its link. Pulling at all times would add
+a hop to each step of a small protect at half of the sites.
+
+| Change | Protocol simulation: 10.4 MB from 13 sites at 4 MB/s; the slowest small command | Processes: the one file; the leader's bytes |
+|---|---|---|
+| Neither | 36.5 s; 32.1 s | 23.2, 21.0, 14.8 s; 91 MB |
+| Admission | 36.4 s; 2.7 s | 2.7, 1.7 s; 91 MB in the run with one leader |
+| Admission and pulls | 20.0 s; 2.7 s | 1.4, 4.1, 3.9, 2.5 s; 55 to 60 MB |
+
+The processes ran at load averages of 100 to 800, where the bulk protects took 18 to 34 s in every variant, so only the simulation shows that gain. Virtual time was no help,
+since its links have no rate.
+
+Random faults on those narrow links found another collapse, which 16 of 16 seeds showed without either change. Raft repeats its probe of a follower, with 512 KiB of entries, at
+each heartbeat until one is answered. That is 2 MB/s for each follower, and the answer waits behind the repetitions. A probe now carries no bulk entries, which
+costs a lagging follower one round trip. With that, 64 of 64 seeds converge.
 
 ## Compaction
 

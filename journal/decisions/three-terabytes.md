@@ -11,7 +11,7 @@ reserved stripes and 33 uploads into each store, and one machine had 2,063 conne
 silence and sent its group elsewhere, which added load. The cores shared their capped machines with that traffic, and leaders stepped down. Nothing
 was lost, and stripes began to commit within about a minute of the caps' removal, with the same jobs still running. A segment of 60 kB makes the
 least window of each connection 40 times too large, so the network was worse than a real one; how much of the collapse that explains is not
-known. Nothing limits the uploads that a site admits, and the timeout of 3 s ignores queueing. Both need work, and a run with enforced links.
+known. Nothing limited the uploads that a site admitted, and the timeout of 3 s ignored queueing. [Both have changed](upload-admission.md), but this run has not been repeated.
 
 **The cores were busy.** A profile under load gave 36% of a core's time to decoding the table of sites, which has 2,520 disks: once for each
 `GetStripe`, and once for each poll of each store that a protect waits for. Those two now share one table for each log index. That gain is not

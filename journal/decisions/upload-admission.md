@@ -1,0 +1,36 @@
+# Admission of uploads at a site
+
+**Problem.** [504 simultaneous protects](three-terabytes.md) committed almost nothing. `bench/many_protects.sh` shows the same with 50 agents at
+one site, each with 10 MB, on a packet-level link of 100 Mbit/s that needs 52 s for them. Each process paces itself as if it had the whole link. Its sessions
+start behind a full queue, take that delay for the path's, and answer the losses with more connections. A row or a probe's new connection then takes over
+3 s, so working stores count as failed, and their groups are sent again. Raft's connections have the same losses.
+
+All runs had load averages of 200 to 800 on 32 cores, which also delay the link emulator. Each line is one run, unless it has several figures.
+
+| Variant | Slowest job, s | Sent, MB | Groups sent again | Connections | Slowest Raft write, s |
+|---|--:|--:|--:|--:|--:|
+| f5334cdc | 117, 108 | 1,225, 1,133 | 700, 529 | 7,749, 7,953 | 23.3, 4.6 |
+| Only admission by the site's core | 60 | 726 | 14 | 3,429 | 1.0 |
+| Both, and the admitted agents divide the rate | 63 | 687 | 0 | 2,977 | 1.6 |
+| They also divide the connections | 60, 62 | 684, 679 | 0, 0 | 2,870, 2,929 | 1.1, 2.2 |
+
+The remaining connections are mostly those of finished jobs, which close after 90 s.
+
+**Where to admit.** The agents are separate processes, and only their core sees them all. A wait inside `ReserveStripes` would also bound earlier
+agents, but a lane reserves ahead and a root waits for its parts, so jobs would hold slots while they wait for each other. A slot is therefore taken just before
+the first byte, and returned when most groups are acknowledged. Dividing the link without a bound was rejected unmeasured: 50 agents have 500 sessions, whose least rates
+exceed this link.
+
+**A link that is slower than declared** is only partly solved. With 1,000 Mbit/s declared:
+
+| Variant | Slowest job, s | Sent, MB | Groups sent again | Connections |
+|---|--:|--:|--:|--:|
+| f5334cdc | 94 | 1,051 | 368 | 5,566 |
+| At most 12 uploads | 89 | 1,018 | 74 | 4,775 |
+| They divide the rate, which I expected to help | 106 | 1,141 | 139 | 9,821 |
+| They also divide 512 connections: **chosen** | 86 | 1,044 | 70 | 4,063 |
+| They divide about 256 | 84 | 1,027 | 88 | 4,192 |
+| At most 6 uploads, with 512 | 82 | 1,001 | 57 | 4,275 |
+
+A lower bound gains little, and lets fewer slow jobs block a site. Leaders changed in each of these runs. One such job alone sends 15 MB instead of 13, so the start of
+a session at the declared rate is a suspect. Three jobs at each of 14 sites, on 30 of 1,000 declared Mbit/s, took 32 s with and without admission.
