@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -89,7 +90,7 @@ func (s *positionStore) getPath(group uint32, index uint64) string {
 	return filepath.Join(s.directory, fmt.Sprintf("%d-%d", group, index))
 }
 
-// recordPositions adds the positions of a committed write.
+// recordPositions adds the positions of a committed write. It ignores a nil one, as most progress messages have.
 func (s *positionStore) recordPositions(positions []*pb.Position) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -100,7 +101,7 @@ func (s *positionStore) recordPositions(positions []*pb.Position) error {
 			paths = append(paths, s.getPath(position.GetGroup(), position.GetIndex()))
 		}
 	}
-	if s.directory == "" || len(positions) == 0 {
+	if s.directory == "" || !slices.ContainsFunc(positions, func(position *pb.Position) bool { return position != nil }) {
 		return nil
 	}
 	err := os.MkdirAll(s.directory, 0o700)

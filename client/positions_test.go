@@ -39,3 +39,12 @@ func TestLookupIncludesTheWritesOfAnotherProcess(t *testing.T) {
 		require.Equal(t, index, actual[0].Index)
 	}
 }
+
+func TestProgressWithoutAPositionSyncsNothing(t *testing.T) {
+	store, syncCount := newPositionStore(t.TempDir()), 0
+	store.syncDirectory = func(string) error { syncCount++; return nil }
+	require.NoError(t, store.recordPositions([]*pb.Position{nil, nil}))
+	require.Zero(t, syncCount)
+	require.NoError(t, store.recordPositions([]*pb.Position{nil, {Group: 1, Index: 1}}))
+	require.NotZero(t, syncCount)
+}

@@ -63,18 +63,17 @@ func newGrantCommand(grantee string) *pb.SharingCommand {
 }
 
 // newGrantFixture shares the result with bob as "study": directly if grantedCount is 0, and otherwise through that many
-// of 10,000 groups, of which he is in 100.
-func newGrantFixture(b *testing.B, grantedCount int) (*catalogtest.Fixture, *pb.FileVersion) {
+// of groupCount groups. He is in every hundredth.
+func newGrantFixture(b *testing.B, groupCount, grantedCount int) (*catalogtest.Fixture, *pb.FileVersion) {
 	f := catalogtest.NewFixture(b)
 	file := catalogtest.NewFile(f.RegisterCollection("data"), "a", 1)
 	f.PublishFiles(file)
 	f.ShareFiles("study", "data")
-	if grantedCount == 0 {
-		return f, file
+	if grantedCount > 0 {
+		_, err := f.ConnectClients(catalogtest.Alice).RevokeGrant(f.Ctx, f.NewProjectRequest("study"))
+		require.NoError(b, err)
 	}
-	_, err := f.ConnectClients(catalogtest.Alice).RevokeGrant(f.Ctx, f.NewProjectRequest("study"))
-	require.NoError(b, err)
-	proposeForEach(b, f, 10_000, func(index int) (string, []*pb.SharingCommand) {
+	proposeForEach(b, f, groupCount, func(index int) (string, []*pb.SharingCommand) {
 		commands := []*pb.SharingCommand{{Command: &pb.SharingCommand_CreateGroup{CreateGroup: &pb.Empty{}}}}
 		if index%100 == 0 {
 			commands = append(commands, newGrantCommand(catalogtest.Bob.GetAddress()))
@@ -87,14 +86,14 @@ func newGrantFixture(b *testing.B, grantedCount int) (*catalogtest.Fixture, *pb.
 	return f, file
 }
 
-// BenchmarkGroupAuthorization reports the median CPU time of an authorization with a direct grant, and its ratio for
-// grants to groups. The fixtures take turns in a random order, because the CPU time of one call drifts by more than the
-// difference. "Uncached" commits an access entry before each call, which makes the core look the role up again.
+// BenchmarkGroupAuthorization reports the median CPU time of an authorization in a federation without groups,
+// and the ratios for one with 10,000. The fixtures take turns in a random order, because the CPU time of a call drifts by
+// more than the difference. "Uncached" commits an access entry before each call, which makes the core look the role up again.
 func BenchmarkGroupAuthorization(b *testing.B) {
-	grantedCounts := []int{0, 1, 10}
+	grantedCounts := []int{0, 0, 1, 10}
 	fixtures, files := make([]*catalogtest.Fixture, len(grantedCounts)), make([]*pb.FileVersion, len(grantedCounts))
 	for i, grantedCount := range grantedCounts {
-		fixtures[i], files[i] = newGrantFixture(b, grantedCount)
+		fixtures[i], files[i] = newGrantFixture(b, min(i, 1)*10_000, grantedCount)
 	}
 	createProject := func(int) (string, []*pb.SharingCommand) {
 		return fmt.Sprint("project", rand.Uint64()), []*pb.SharingCommand{{Command: &pb.SharingCommand_CreateProject{CreateProject: &pb.Empty{}}}}
@@ -115,7 +114,7 @@ func BenchmarkGroupAuthorization(b *testing.B) {
 			getMedian := func(i int) float64 { return float64(slices.Sorted(slices.Values(samples[i]))[b.N/2]) }
 			b.ReportMetric(getMedian(0), "direct-cpu-ns")
 			for i := 1; i < len(fixtures); i++ {
-				b.ReportMetric(getMedian(i)/getMedian(0), fmt.Sprintf("ratio-%d-groups", grantedCounts[i]))
+				b.ReportMetric(getMedian(i)/getMedian(0), fmt.Sprintf("ratio-%d-granted", grantedCounts[i]))
 			}
 		})
 	}
