@@ -18,6 +18,17 @@ Groups have their own namespace, because a lab calls both its group and its coll
 An authorization scans the name's grants to groups, and looks the user up in each. Scanning the user's groups instead would cost a member
 of 100 groups 100 lookups on every name. [The figures](../../docs/performance/sharing.md) are for the first design; the second was not built.
 
+A benchmark that ran one federation after another showed 13% more for ten groups. That was drift: the calls have the same 331 allocations, and
+2 to 3% remain when the federations take turns. The first call after an entry of `access` does exceed the 10%. Two changes did not fix that, and were dropped:
+
+| Lookup of the groups | That call with ten groups, against one without groups |
+|---|--:|
+| Two `Get` calls for each | +12 to 18% |
+| One iterator for the groups and one for the members | +11, +12% |
+| First a seek in the user's index of names, which makes `Apply` depend on that index | +8, +12, +14% |
+
+3 to 5 points of each are from the larger database, and arise with a direct grant too.
+
 ## Guests
 
 - **A role of its own** for a guest's certificate was the first plan. An agent of 6960906 accepts only users and agents, so it would have refused
@@ -27,7 +38,10 @@ of 100 groups 100 lookups on every name. [The figures](../../docs/performance/sh
   guest. Changes that can be undone delete the guests that they invalidate. Revoked credentials and a replaced authority never return, so the check at each read covers those.
 - **The default for another owner's collection** is to refuse. A contributor agreed to readers in the federation, and a manager could otherwise publish their files to anyone.
   The table of interfaces then showed that a transfer of the project alone has this effect too.
-- **`wget -r`** stops at five levels and still exits 0. So one page links every file. The archive is behind a form, which wget does not follow.
+- **`wget -r`** stops at five levels and still exits 0. So a list links every file. The archive is behind a form, which wget does not follow.
+- **That list** took 16 s as one page of a million files, and a chain of pages would exceed wget's depth. A tag knows its number of regular files, so the first page
+  links all others by number, and the core skips to a page in about 0.3 s for a million. The last page has no limit, so no count can cut off a file.
+  Links and empty directories do not count, so a tag that has mostly those still gets long pages.
 
 ## Readers of a collection
 
@@ -48,6 +62,12 @@ The first version passed each description through the transformers of `x/text`, 
 role on each of the user's projects. On a busy machine it took 5.8 s for the first search and 0.7 s for the owner of all projects. Memoizing the
 fold of each character, a stored index of the last change, and a list of names without roles replaced those. They were measured only together: 0.4 to 0.6 s of CPU time for the first search, which a
 background pass now takes over, and 45 ms for that owner.
+
+## The DataCite schema
+
+No package of Debian, conda-forge or npm was found to carry it, nor a Go module, so CI checks only the mandatory properties.
+`TestDataCiteHasEveryMandatoryProperty` also runs `xmllint` if `FEDSTORE_TEST_DATACITE_SCHEMA` names a `metadata.xsd`. With `kernel-4.5` and `kernel-4.7`
+of DataCite's repository `datacite/schema` at 591a9cc8, a full and an empty description both validate. A planted wrong `dateType` does not.
 
 ## Deleted projects
 
