@@ -131,15 +131,24 @@ func forEachDelay(run func(delay time.Duration) (wasRunning bool)) {
 	}
 }
 
-// runWithPause starts a command in virtual time, and after delay holds its traffic while interfere runs.
-func (f fixture) runWithPause(delay time.Duration, interfere func(), line string, literals ...any) (_ *backgroundCommand, wasRunning bool) {
-	hosts := make(chan *memnet.Host, 1)
-	command := f.startCommandInContext(virtual.WithHostSetup(f.t.Context(), func(host *memnet.Host) { hosts <- host }), line, literals...)
-	host := <-hosts
+// runWithHeldReplies starts a command, and after delay holds what the owner's site sends to its site while interfere runs.
+func (f fixture) runWithHeldReplies(delay time.Duration, interfere func(), line string, literals ...any) (_ *backgroundCommand, wasRunning bool) {
+	command := f.startCommand(line, literals...)
 	time.Sleep(delay)
-	host.SetPaused(true)
-	defer host.SetPaused(false)
 	wasRunning = command.isRunning()
+	f.stallLink(ownerSite, f.site)
+	time.Sleep(20 * time.Millisecond) // The agent answers the requests in transit.
 	interfere()
+	f.requireNoError(f.HealPartitions())
 	return command, wasRunning
+}
+
+// stallAgentCalls holds the traffic between the user's agent and the core of coreSite, in virtual time.
+func (f fixture) stallAgentCalls(coreSite string) (endStall func()) {
+	network := virtual.GetNetwork(f.Federation)
+	network.SetStalls(func(connection *memnet.Connection) bool {
+		dialer, _ := connection.GetClient()
+		return dialer.Name == f.site+"-agent" && connection.GetServer().Name == coreSite+"-core"
+	})
+	return func() { network.SetStalls(nil) }
 }

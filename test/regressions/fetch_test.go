@@ -134,9 +134,9 @@ func testConcurrentFetchesLeaveOneVersion(f fixture) {
 		updateProject(files{"index": "version 1", "table": "version 1"})
 		outputDirectory, expected := member.downloadProject(), files{"CHANGES": "new", "index": "version 3", "table": "version 3"}
 		updateProject(files{"index": "version 2", "table": "version 2"})
-		first, wasRunning := member.runWithPause(delay, func() {
+		first, wasRunning := member.runWithHeldReplies(delay, func() {
 			updateProject(expected)
-			member.runCommand("fetch study: --overwrite", outputDirectory)
+			f.runCommand("fetch study: --overwrite", outputDirectory)
 		}, "fetch study: --overwrite", outputDirectory)
 		first.requireExit(0)
 		require.Equal(f.t, expected, f.readFiles(filepath.Join(outputDirectory, f.collection)), "delay %s", delay)
@@ -157,7 +157,7 @@ func testFilteredFetchLeavesOneVersion(f fixture) {
 	for flag, filter := range map[string]string{"--name": "*.csv", "--files-from": f.writeOperands(f.collection + "/")} {
 		forEachDelay(func(delay time.Duration) bool {
 			outputDirectory, versions := f.t.TempDir(), []files{setBatch("new.csv", "old.csv")}
-			fetch, wasRunning := member.runWithPause(delay, func() { versions = append(versions, setBatch("old.csv", "new.csv")) },
+			fetch, wasRunning := member.runWithHeldReplies(delay, func() { versions = append(versions, setBatch("old.csv", "new.csv")) },
 				"fetch study:", flag, filter, outputDirectory)
 			fetch.requireExit(0)
 			require.Contains(f.t, versions, f.readFiles(filepath.Join(outputDirectory, f.collection)), "%s, delay %s", flag, delay)

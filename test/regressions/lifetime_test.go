@@ -99,25 +99,3 @@ func testUnprotectDropsInterruptedUpload(f fixture) {
 		return !hasPart()
 	})
 }
-
-// Bug: compaction_fails_distant_read.
-func TestCompactionsDoNotFailADistantRead(t *testing.T) {
-	const readerSite = "site05"
-	topology := newTopology(5, "north=1234")
-	for _, site := range topology.Sites[:4] {
-		topology.Links = append(topology.Links, sim.LinkTopology{Sites: []string{site.Name, readerSite}, RoundTripMS: 300})
-	}
-	runInVirtualTime(t, topology, func(f fixture) {
-		content := generateContent(10_000)
-		f.protectFiles(files{"results": content}, "--region", "north")
-		f.runCommands("project create study", "project add study survey:results", "grant study researcher@"+readerSite)
-		read := f.asUser(readerSite).startCommand("cat study:survey/results --source durable")
-		// A read takes about 3 s for each stripe that it tries.
-		for deadline := time.Now().Add(20 * time.Second); time.Now().Before(deadline); time.Sleep(300 * time.Millisecond) {
-			f.protectFiles(files{"log" + fmt.Sprint(time.Now().UnixNano()): generateContent(100)})
-			f.runCommand("compact survey")
-		}
-		read.requireExit(0)
-		require.True(f.t, content == string(read.result.Stdout), "the content differs")
-	})
-}

@@ -103,14 +103,14 @@ func testLatePinKeepsRevert(f fixture) {
 	f.overtakeProjectProtect(leader, revertEdit)
 }
 
-// The first protect uses the next site's core, whose link stalls, and the second one its own.
+// The first protect uses a third site's core, whose link to the leader stalls, and the second one its own.
 //
 // Bug: stalled_pin_overrides_later_protect.
 func testStalledPinKeepsRevert(f fixture) {
-	leader, sites := f.waitForLeaders()[durabilityGroup], f.listSites()
-	f = f.asUser(sites[(slices.Index(sites, leader)+1)%len(sites)])
-	otherSites := slices.DeleteFunc(sites, func(site string) bool { return site == leader || site == f.site })
+	leader, f := f.chooseFollower(durabilityGroup)
+	otherSites := slices.DeleteFunc(f.listSites(), func(site string) bool { return site == leader || site == f.site })
 	revertEdit := f.editPinnedFile()
+	defer f.stallAgentCalls(leader)()
 	f.pauseTargets(f.site + "-core")
 	f.runCommand("protect survey:") // The agent learns that its core is silent.
 	time.Sleep(3 * time.Second)

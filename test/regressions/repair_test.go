@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -199,21 +198,21 @@ func TestSiteWithARemovedDiskTakesNoSecondGroup(t *testing.T) {
 //
 // Bugs: regeneration_exceeds_source_budget, paced_reads_time_out_regeneration.
 func TestRegenerationKeepsToTheBudgetsOfItsSources(t *testing.T) {
-	runInVirtualTime(t, newTopology(6, "north=23456"), func(f fixture) {
+	runInVirtualTime(t, newTopology(5), func(f fixture) {
 		const budgetMbit = 2
 		for stripeIndex := range 3 {
 			contents := files{}
 			for index := range 10 {
 				contents[fmt.Sprint(stripeIndex, "/", index)] = generateContent(1_000_000)
 			}
-			f.protectFiles(contents, "--region", "north")
+			f.protectFiles(contents)
 		}
 		for _, path := range f.matchPaths(f.getPath("*/[1368]")) {
 			f.requireNoError(os.Remove(path))
 		}
 		f.publishFiles(nil)
 		lostSite := f.getLastStripe().listSites()[0]
-		sources := slices.DeleteFunc(f.listSites()[1:], func(site string) bool { return site == lostSite })
+		sources := f.getLastStripe().listSites()[1:]
 		for _, site := range sources {
 			f.asAdmin(site).runCommand("site set", site, "--repair-mbit", budgetMbit)
 		}

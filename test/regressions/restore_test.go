@@ -4,12 +4,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/dev/sim/restoretest"
+	"github.com/fedstore/fedstore/internal/server/store/disk"
 )
 
 // takeBackup returns the path of a new backup.
@@ -234,12 +236,6 @@ func TestRestoreCountsNoUnfinishedFragment(t *testing.T) {
 		f.catchMoment("two stores rebuild", func() bool {
 			return len(slices.DeleteFunc(f.listSites(), func(site string) bool { return len(f.listFragmentFiles(site, "*")) == 0 })) >= 2
 		})
-		unfinished := files{}
-		for _, path := range f.listFragmentFiles("*", "*") {
-			data, err := os.ReadFile(path)
-			f.requireNoError(err)
-			unfinished[path] = string(data)
-		}
 		f.pauseTargets(f.listNodes("core")...)
 		fsck.interrupt()
 		f.resetCores(f.listSites()...)
@@ -251,8 +247,8 @@ func TestRestoreCountsNoUnfinishedFragment(t *testing.T) {
 		requireRefusal()
 
 		f.killTargets(f.listNodes("store")...)
-		for path, content := range unfinished { // Unlike a crash, a kill in virtual time lets a store remove them.
-			f.requireNoError(os.WriteFile(path, []byte(content), 0o600))
+		for _, path := range f.listFragmentFiles("*", "*") { // Earlier releases rebuilt under the final names.
+			f.requireNoError(os.Rename(path, strings.TrimSuffix(path, disk.ReplacementSuffix)))
 		}
 		f.startTargets(f.listNodes("store")...)
 		time.Sleep(8 * time.Second)

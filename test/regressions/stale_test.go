@@ -10,8 +10,12 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/sim"
 )
 
-// staleDuration exceeds the 15 s after which a replica without a leader serves no lookup.
-const staleDuration = 20 * time.Second
+// waitUntilStale exceeds the 15 s after which the site's replica of group serves no lookup, and requires that it still lags.
+func (f fixture) waitUntilStale(group int, leader string) {
+	f.t.Helper()
+	time.Sleep(17 * time.Second)
+	require.Less(f.t, f.listGroups(f.site)[group].AppliedIndex, f.listGroups(leader)[group].AppliedIndex)
+}
 
 func TestOneBrokenLink(t *testing.T) {
 	runInVirtualTime(t, newTopology(5), testLookupShowsOwnProtect, testStaleAccessListsCurrentItems,
@@ -21,9 +25,11 @@ func TestOneBrokenLink(t *testing.T) {
 // Bug: lookup_misses_own_protect.
 func testLookupShowsOwnProtect(f fixture) {
 	leader, f := f.chooseFollower(shardGroup)
-	f.protectFiles(files{"table": "first"})
+	defer f.stallAgentCalls(f.site)() // The agent changes to another core before the cut.
+	f.protectFiles(files{"table": "first", "original": "second version"})
 	f.cutLink(f.site, leader)
-	f.writeFiles(files{"table": "second version", "added": "added"})
+	f.removePath("original")
+	f.writeFiles(files{"table": "second version", "added": "first"}) // An upload would last until the replica is stale.
 	f.runCommand("protect survey:")
 	require.Equal(f.t, []entry{
 		{Path: "added", State: "current", Region: "valley", Size: 5, Durable: true},
@@ -44,7 +50,7 @@ func testStaleAccessListsCurrentItems(f fixture) {
 	f.cutLink(reader.site, leader)
 	f.writeFiles(files{"a": "second"})
 	f.runCommand("project update study")
-	time.Sleep(staleDuration)
+	reader.waitUntilStale(accessGroup, leader)
 	items := listRows[entry](reader, "ls -r study:")
 	require.Len(f.t, items, 2)
 	require.Equal(f.t, len("second"), items[0].Size)
@@ -60,7 +66,7 @@ func testStaleShardReportsNoAbsence(f fixture) {
 	second.runCommand("login --token-file", f.writeTemporaryFile(f.asAdmin(f.site).runCommand("user add researcher --existing")))
 	f.cutLink(f.site, leader)
 	f.publishFiles(files{"b": "second"})
-	time.Sleep(staleDuration)
+	f.waitUntilStale(shardGroup, leader)
 	result := second.tryCommand("stat survey:b --timeout 20s")
 	require.Contains(f.t, []int{0, exitUnavailable}, result.ExitCode, "%s", result.Stderr)
 	f.healLinks()
@@ -68,15 +74,15 @@ func testStaleShardReportsNoAbsence(f fixture) {
 
 // Bug: stale_core_accepts_third_absence.
 func testStaleCoreRefusesThirdAbsence(f fixture) {
-	leaders := f.waitForLeaders()
-	f = f.asUser(leaders[durabilityGroup]) // The owner's site takes no group.
+	leader, follower := f.chooseFollower(durabilityGroup)
+	f = f.asUser(leader) // The owner's site takes no group.
 	f.protectFiles(files{"a": "content"})
-	holders := slices.DeleteFunc(f.getLastStripe().listSites(), func(site string) bool { return site == f.site })
-	f.cutLink(holders[0], f.site)
+	holders := slices.DeleteFunc(f.getLastStripe().listSites(), func(site string) bool { return site == follower.site })
+	f.cutLink(follower.site, leader)
 	f.killTargets(holders[1]+"-store", holders[2]+"-store")
 	f.waitForStatus("a stripe has no margin", func(s status) bool { return s.Stripes.ByMargin[0] > 0 })
-	time.Sleep(staleDuration)
-	require.Contains(f.t, f.asAdmin(holders[0]).requireExit(exitFailure, "site away --for 48h", holders[0]), holders[1])
+	follower.waitUntilStale(durabilityGroup, leader)
+	require.Contains(f.t, f.asAdmin(follower.site).requireExit(exitFailure, "site away --for 48h", follower.site), holders[1])
 	f.startTargets(holders...)
 	f.healLinks()
 	f.waitForDurableWrites()
@@ -92,7 +98,7 @@ func testStatusOfStaleCore(f fixture) {
 	require.True(f.t, f.getStatus().DurableWritesReady)
 	require.Equal(f.t, expectedCount, f.getStatus().Stripes.Total)
 
-	time.Sleep(staleDuration)
+	f.waitUntilStale(durabilityGroup, leader)
 	f.killTargets(f.site + "-gateway")
 	f.requireNoError(f.WipeDisk(f.site, f.listFragmentDisks(f.site)[0].ID))
 	for _, site := range []string{f.site, f.chooseSite(f.site, leader)} {

@@ -23,4 +23,5 @@ others.
 
 **Test.** `TestMovedCopyIsNotDenied`, and the script of this name in `test/reproductions`.
 
-**Regression test.** `TestCompactionsDoNotFailADistantRead` in `test/regressions`.
+**Regression test.** `TestReadOutlastsMovesOfItsCopy` has the client's side. In virtual time, no delay of a reader made it meet
+four compactions in a row, even without the fix.
