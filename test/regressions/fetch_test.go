@@ -14,7 +14,8 @@ import (
 )
 
 func TestFetchesAndChecks(t *testing.T) {
-	runInVirtualTime(t, newTopology(5), testSharedOutputDirectoryKeepsItsMode, testNameFilterReportsMissingDirectory,
+	runInVirtualTime(t, newTopology(5),
+		testSharedOutputDirectoryKeepsItsMode, testNameFilterReportsMissingDirectory,
 		testNamePatternsSelectExactly, testOverwriteCorrectsHardLinkedFile, testEmptiedDirectoryIsListed,
 		testCheckRefusesFileAtLinkPath, testCheckAcceptsLongPath, testCheckCoversEmptiedCollection, testDryRunAfterUnpublish,
 		testConcurrentFetchesLeaveOneVersion, testFilteredFetchLeavesOneVersion)
@@ -122,9 +123,25 @@ func testDryRunAfterUnpublish(f fixture) {
 	require.Equal(f.t, decodeOutput[counts](f, "publish --name survey", f.getPath("")).ChangedCount, predicted.ChangedCount)
 }
 
+// shareWithFollower returns a member whose site leads no Raft group, so that its held replies delay no update.
+func (f fixture) shareWithFollower(contents files) fixture {
+	return f.shareWithMember(f.chooseSite(append(f.waitForLeaders(), f.site)...), contents)
+}
+
+// requireOneVersion also accepts the failure of a fetch that has seen the edit, and ended before the update committed.
+func (f fixture) requireOneVersion(fetch *backgroundCommand, outputDirectory string, versions ...files) {
+	f.t.Helper()
+	if result := fetch.waitForResult(); result.ExitCode == exitCorrupt {
+		require.Contains(f.t, string(result.Stderr), "the origin no longer has this version")
+		return
+	}
+	fetch.requireExit(0)
+	require.Contains(f.t, versions, f.readFiles(filepath.Join(outputDirectory, f.collection)))
+}
+
 // Bug: concurrent_fetches_mix_project_versions.
 func testConcurrentFetchesLeaveOneVersion(f fixture) {
-	member := f.shareWithPartner(files{"index": "", "table": ""})
+	member := f.shareWithFollower(files{"index": "", "table": ""})
 	updateProject := func(contents files) {
 		f.removePath("CHANGES")
 		f.replaceFiles(contents)
@@ -138,15 +155,14 @@ func testConcurrentFetchesLeaveOneVersion(f fixture) {
 			updateProject(expected)
 			f.runCommand("fetch study: --overwrite", outputDirectory)
 		}, "fetch study: --overwrite", outputDirectory)
-		first.requireExit(0)
-		require.Equal(f.t, expected, f.readFiles(filepath.Join(outputDirectory, f.collection)), "delay %s", delay)
+		f.requireOneVersion(first, outputDirectory, expected)
 		return wasRunning
 	})
 }
 
 // Bug: filtered_fetch_mixes_project_versions.
 func testFilteredFetchLeavesOneVersion(f fixture) {
-	member := f.shareWithPartner(files{"index.csv": ""})
+	member := f.shareWithFollower(files{"index.csv": ""})
 	setBatch := func(removedName, name string) files {
 		contents := files{"index.csv": name, name: "rows"}
 		f.removePath(removedName)
@@ -159,8 +175,7 @@ func testFilteredFetchLeavesOneVersion(f fixture) {
 			outputDirectory, versions := f.t.TempDir(), []files{setBatch("new.csv", "old.csv")}
 			fetch, wasRunning := member.runWithHeldReplies(delay, func() { versions = append(versions, setBatch("old.csv", "new.csv")) },
 				"fetch study:", flag, filter, outputDirectory)
-			fetch.requireExit(0)
-			require.Contains(f.t, versions, f.readFiles(filepath.Join(outputDirectory, f.collection)), "%s, delay %s", flag, delay)
+			f.requireOneVersion(fetch, outputDirectory, versions...)
 			return wasRunning
 		})
 	}

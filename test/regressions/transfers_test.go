@@ -34,11 +34,11 @@ func (f fixture) replaceFiles(contents files) {
 	f.writeFiles(contents)
 }
 
-// shareWithPartner returns the member.
-func (f fixture) shareWithPartner(contents files) fixture {
+// shareWithMember returns the user of site.
+func (f fixture) shareWithMember(site string, contents files) fixture {
 	f.shareFiles(contents)
-	f.runCommand("grant study researcher@" + partnerSite)
-	return f.asUser(partnerSite)
+	f.runCommand("grant study researcher@" + site)
+	return f.asUser(site)
 }
 
 // Bug: resume_refetches_zero_padded_blocks.
@@ -48,7 +48,7 @@ func testResumedFetchKeepsPaddedBlocks(f fixture) {
 	for range blockCount {
 		content = append(append(content, generateContent(blockSize-512)...), make([]byte, 512)...)
 	}
-	member, outputDirectory := f.shareWithPartner(files{"records": string(content)}), f.t.TempDir()
+	member, outputDirectory := f.shareWithMember(partnerSite, files{"records": string(content)}), f.t.TempDir()
 	countPresentBlocks := func() (presentCount int) {
 		for _, path := range f.matchPaths(outputDirectory, "*", "*.partial") {
 			data, _ := os.ReadFile(path)
@@ -118,7 +118,7 @@ func (f fixture) openClient() *client.Client {
 
 // Bug: read_ignores_copy_saved_after_open.
 func testOpenFileUsesLaterCopy(f fixture) {
-	member := f.shareWithPartner(files{"table": "content", "README": "text"})
+	member := f.shareWithMember(partnerSite, files{"table": "content", "README": "text"})
 	file, err := member.openClient().OpenFile(f.t.Context(), client.Target{Name: f.project, Path: f.collection + "/table"}, client.OpenOptions{})
 	f.requireNoError(err)
 	f.runCommand("protect survey:")
