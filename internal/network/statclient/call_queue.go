@@ -9,7 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 )
 
-// maxCallCount bounds the gRPC calls of a client, at a quarter of what a core admits from one user. Without it, the
+// maxCallCount bounds the gRPC calls of a queue, at a quarter of what a core admits from one user. Without it, the
 // retries of refused calls and the reads of abandoned ones would keep an overloaded core and its client busy.
 const maxCallCount = 256
 

@@ -58,7 +58,7 @@ func runWithDisk(t *testing.T, test func(t *testing.T, lookUp func() error)) {
 			_, err := client.Stat(ctx, &pb.StatRequest{})
 			return err
 		})
-		require.Zero(t, client.calls.runningCount)
+		require.Zero(t, client.localCalls.runningCount)
 	})
 }
 
@@ -104,5 +104,35 @@ func TestNoCallerOfAClosedLoopStarves(t *testing.T) {
 			})
 		}
 		callers.Wait()
+	})
+}
+
+// minorityCatalog is a core without a majority, which answers only the lookups that are not linearizable.
+type minorityCatalog struct{ pb.CatalogClient }
+
+func (minorityCatalog) Stat(ctx context.Context, request *pb.StatRequest, _ ...grpc.CallOption) (*pb.StatResponse, error) {
+	if request.GetConsistency().GetLinearizable() {
+		<-ctx.Done()
+	}
+	return &pb.StatResponse{}, ctx.Err()
+}
+
+func TestLinearizableLookupsDoNotDelayLocalOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := &Client{catalog: minorityCatalog{}}
+		client.unaryCallCount.Store(openingCallCount)
+		ctx, cancel := context.WithTimeout(t.Context(), lookupTimeout)
+		defer cancel()
+		for range 2 * maxCallCount {
+			go func() {
+				_, err := client.Stat(ctx, &pb.StatRequest{Consistency: &pb.Consistency{Linearizable: true}})
+				assert.Error(t, err)
+			}()
+		}
+		synctest.Wait()
+		start := time.Now()
+		_, err := client.Stat(t.Context(), &pb.StatRequest{})
+		require.NoError(t, err)
+		require.Zero(t, time.Since(start))
 	})
 }

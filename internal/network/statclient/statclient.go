@@ -38,7 +38,8 @@ type Client struct {
 	current atomic.Pointer[pipeline]
 	// unaryCallCount counts from the end of the last connection.
 	unaryCallCount atomic.Uint64
-	calls          callQueue
+	// linearizableCalls wait for other sites, so they must not take the capacity of localCalls.
+	localCalls, linearizableCalls callQueue
 }
 
 // New returns a client that calls core.
@@ -69,10 +70,14 @@ func (c *Client) Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatRes
 	} else if c.unaryCallCount.Add(1) == openingCallCount {
 		go c.runPipeline()
 	}
-	if err := c.calls.beginCall(ctx); err != nil {
+	calls := &c.localCalls
+	if request.GetConsistency().GetLinearizable() {
+		calls = &c.linearizableCalls
+	}
+	if err := calls.beginCall(ctx); err != nil {
 		return nil, err
 	}
-	defer c.calls.endCall()
+	defer calls.endCall()
 	return c.catalog.Stat(ctx, request)
 }
 
