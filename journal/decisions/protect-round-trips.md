@@ -88,8 +88,13 @@ Those counts have a pause before each command. `TestRoundTripsOfMainJob` has non
 
 - **A read after a change took 2**, because the comparison began only when the read index was known. The wait at the read index is unchanged, so
   an early comparison permits nothing. Where a group changes during every read, it is one more call to each voter.
+  With three voters, 60 ms and 5,000 changes a second, on a loaded machine, a read made 1.9 to 4.1 `GetHashes` calls instead of 1.0 to 2.3 at
+  5 reads a second, and at most 0.07 either way at 500. In virtual time, with 50 to 100 changes a second, the mean read was up to 42% faster at 3
+  and 10 reads a second, and between 10% faster and 12% slower at 100.
 - **An early session was at first slower than none** on a lossy path: 525 against 392 ms for 4 MiB. Its server knew of one subflow, and gave that
   the initial window of all. With `kindPlan` it takes 373 ms.
+  On packet-level links (250 Mbit/s, 60 ms, 0.1% loss, a loaded machine, four alternating runs), a fetch of 200 kB took 0.59 to 0.67 s instead of
+  0.73 to 0.91 s, and one of 40 MB 2.0 to 2.2 s either way.
 - **The early connection's failure was at first ignored from the first page on.** One restore of three then dialed the dead origin twice, and took 8.2.
   It now counts until the first request.
 - **The patterns that find credentials are compiled at their first use.** That was 2.4 ms of the start of every process (the least of 20, under load).
