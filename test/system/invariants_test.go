@@ -22,6 +22,7 @@ func (w *world) checkInvariants(names []string) {
 		if w.state.requireOwner(w.getOwner(name), name) != mustSucceed || len(names) > 0 && !slices.Contains(names, name) {
 			continue
 		}
+		w.checkTotals(name)
 		if slices.Contains(projects, name) {
 			w.checkLinkTargets(name)
 			if w.checkProjectBytes(chooseOne(w, w.state.listVersions(name)...)); w.drawChance(25) {

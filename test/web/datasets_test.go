@@ -3,6 +3,7 @@ package web
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -25,7 +26,7 @@ func TestUpdatedZarrAndParquetReadAsLocally(t *testing.T) {
 	if python == "" {
 		t.Skip("FEDSTORE_TEST_PYTHON is not set; 'make python' installs an interpreter for 'make test'")
 	}
-	federation := startFederation(t, 2, map[string][]byte{"README": []byte("a store and a table\n")})
+	federation := startFederation(t, 5, map[string][]byte{"README": []byte("a store and a table\n")})
 	client, source := newS3Client(t, federation, readerSite), filepath.Join(federation.PublishRoot, "data")
 	runScript := func(t *testing.T, action, location string) []byte {
 		ctx, cancel := context.WithTimeout(t.Context(), simtest.Timeout)
@@ -39,7 +40,7 @@ func TestUpdatedZarrAndParquetReadAsLocally(t *testing.T) {
 		return output
 	}
 
-	for _, dataset := range []struct {
+	for i, dataset := range []struct {
 		name, createAction, changeAction, summarizeAction string
 		initialLength, changedLength                      int
 	}{
@@ -58,6 +59,9 @@ func TestUpdatedZarrAndParquetReadAsLocally(t *testing.T) {
 			initial := readSummary(localPath)
 			require.Equal(t, dataset.initialLength, initial.Length)
 			require.Equal(t, initial, readSummary(url))
+			tag := fmt.Sprint("v", i)
+			federation.RunAsUser(t, ownerSite, "protect", "study:")
+			federation.RunAsUser(t, ownerSite, "project", "tag", "study", tag)
 
 			runScript(t, dataset.changeAction, localPath)
 			federation.RunAsUser(t, ownerSite, "publish", source, "--name", "data")
@@ -67,6 +71,7 @@ func TestUpdatedZarrAndParquetReadAsLocally(t *testing.T) {
 			require.Zero(t, changed.NullCount)
 			require.NotEqual(t, initial.SHA256, changed.SHA256)
 			require.Equal(t, changed, readSummary(url))
+			require.Equal(t, initial, readSummary("s3://study_"+tag+"/data/"+dataset.name))
 		})
 	}
 }
