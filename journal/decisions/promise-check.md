@@ -319,3 +319,62 @@ Each seed ran once, except on the lossy log. I first ran those in one process on
 chosen ended it after 19 minutes of that test. No schedule had failed, and none hung: the 32 workers were at seeds 50013507 to
 50013542. I then ran the same binary and seeds as 112 processes with `GOMAXPROCS=1` on 14 VMs, which took 46 s. The single
 process had used only about ten cores, probably because of garbage collection, so use several processes for long runs.
+
+## The check of federation version 4
+
+A model that had written none of the system listed the promises from the brief and the manual. Every test that the manual names exists.
+docs/promises.md lacked those of jobs, schedules, unstable files, mirrors, groups, fetches from both sources, and mixed releases.
+
+### What differs from the promises of cbb6760
+
+Besides restores, upgrades, transfers and S3 keys, which were redesigned:
+
+| Promise | Now |
+|---|---|
+| Repair keeps to a quarter of `--link-mbit` | It takes `budget + extra − 4 × foreground rate`, where `extra` reaches 90% of the link, or half below 500 Mbit/s. So the quarter holds only while fetches and protects use 16% of the link (6% of a slow one), or other traffic queues for 30 ms. `--repair-mbit` and undeclared links are as before |
+| A site holds no more than its pledge | By reading: the activation adds the trailers to a full site's use, and groups then move away. The campaign's small pledge was never exceeded |
+| A rewritten file is recorded as missing | One of up to 64 MiB is saved as unstable. `protect` and a restore still name it and fail |
+| Pruned data goes after its retention period | A version that a project pins stays until that pin ends |
+| The console is read-only | It has forms |
+| A new feature exits 4 and names the lagging nodes | Jobs, archives and quotas refer to `status` for the names |
+
+The limits "Faulty machines", "Unseen changes" and the audit's row of "Rollbacks" were known issues of 6960906, and no limits of cbb6760's promises.
+
+### The campaign
+
+It had archives and quotas, but no other new command, and one release. `-extended-load` and `-previous-fedstore` add those to the
+same faults and checkers. They are flags, so that no existing seed changed. One run with `stale-authorization`, `stale-search`,
+`ignored-cancellation` and `undeleted-mirror-file` applied together failed `access`, `jobs` and `project-trees`, each for its bug.
+
+| Found | By | Fix |
+|---|---|---|
+| [A killed mirror keeps a directory for good](../bugs/fetch/killed_mirror_disowns_its_directories.md) | Seed 43202 | `53697dfe` |
+| [`archive` and quotas exit 1 before the activation](../bugs/upgrades/new_commands_exit_1_before_the_activation.md) | The history of seed 43201; no checker judges that code | With its test |
+| [Forwarded totals fail at an older leader](../bugs/upgrades/forwarded_totals_fail_at_an_older_leader.md) | A deleted test | With its test |
+
+**`fragment-presence` was wrong in seeds 43202 and 43203.** Just after the activation, stores append trailers in place. The checker took the
+format from an earlier read, and refused any byte after the cells of format 1, which docs/design/format.md permits. The fragments' generations
+did not change, and the later comparison of all disks passed. It now reads the format with the cells, and permits at most a trailer's length
+there. That replacement has not been reviewed.
+
+These runs shared 32 cores with other work, at a load of 200 to 500. Each seed ran once; three more were stopped for a new build, and one for the comparison below.
+
+| Commit | Run | Seeds | Passed | Failures |
+|---|---|---|--:|---|
+| `f5334cdc` | Default | 43001 to 43006 | 5 of 6 | 43004: no compaction replaced a stripe |
+| Before `53697dfe` | Extended load | 43101 to 43105 | 3 of 5 | 43102 and 43105: 20 protects, minimum 25 |
+| Before `53697dfe` | Upgrade | 43201 to 43204 | 2 of 4 | 43202 and 43203, above |
+| `53697dfe` | Extended load | 43111 to 43115 | 4 of 5 | 43113: 17 protects, and two other minimums |
+| `53697dfe` | Upgrade | 43211 to 43215 | 4 of 5 | 43212: 23 protects |
+
+In the three histories that I examined, a site was destroyed early, and protects waited while revocations succeeded, as a commit must without a margin of voters. To exclude a regression, I ran
+seeds 43102, 43105 and 43113 without the extended load, on `53697dfe` and on 6960906 at the same time. Each passed one of the three,
+with 29, 20 and 20 protects against 19, 27 and 14. So those misses come from the machine, and no minimum changed.
+
+An activation needs every node to answer at once. Under continuous faults it took 7 to 109 s.
+
+### Deleted and shortened tests
+
+Of the 1,508 tests of 6960906, 65 names are gone and 28 tests have fewer assertions. I read the changes of 25 of the latter, traced 21 of the former
+to their commits, and judged the others by their names and packages. The catalog's files, which lost the most lines, lost no assertion of any test. The deleted ones were renamed, or tested the merge rules of restores, the S3 timers,
+or peers of versions 1 and 2. One check was lost, and is back: that of forwarded methods, above.
