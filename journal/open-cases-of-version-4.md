@@ -13,8 +13,7 @@ Independent testers (models) reported these.
 | `project add` proves its agent's epoch before that waits for its lock, so a second agent process that writes meanwhile has a wider window than on 6960906 | By reading. Earlier writes are detected |
 | On a link ten times slower than declared, 50 simultaneous protects reach 60% of its rate, and leaders change. 50 fetching processes at one site open 2,900 connections and fill its queue | [Run](decisions/upload-admission.md). Only uploads are admitted, and sessions start at the declared rate |
 | Twelve slow uploads, such as those of rate-limited jobs, make a site's other bulk protects wait for one of their stripes | By reading. The core cannot tell them from uploads on a congested link |
-| Lookups beyond the memory that exceed their timeout keep a core overloaded | [Run once](decisions/index-beyond-memory.md). Not fixed |
-| The lookup p99 during the main job on 100,000 files was 43 and 48 ms, against 20 ms on 6960906 | Disturbed runs. The pacing of garbage collections is a suspect |
+| Skewed lookups had a p99 of 3.9 s in a core whose memory a control group limited | [Run once](decisions/index-beyond-memory.md). Not seen without that limit, and not repeated with it |
 | Behind a link of 1 Mbit/s that is declared as 1,000, a fetch took 95 s against 76 s on 6960906. At 1 Gbit/s and 1% loss, one gets 240 Mbit/s | Run once each. Not fixed |
 | A fetch with symbolic links waits for other programs' writes on overlays, old Btrfs and ext4 without a journal | It needs `syncfs` there. This may explain two fetches of the fault campaign that blocked for 160 s |
 | On a disk, `protect` of 4 GiB at 10 Gbit/s took 8.5 to 9.4 s against 6.1 s on 6960906. On tmpfs it is now faster, and the restore 5 to 9% slower | The disk's rate varies, and the earlier difference is not explained |

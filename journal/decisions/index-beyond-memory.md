@@ -23,11 +23,44 @@ thread, and 58,000 to sixteen. Each row is one run.
   whole index after each restart or election, and again daily. Its passes now share 200,000 keys a second.
 - The compactions that follow a load of 700,000 entries a second took another 2.3 processors, so the warm-up is now 60 s.
 
-With those changes, b6c3ac37 gave the figures of [the manual](../../docs/performance/index.md#beyond-the-memory). The disk now reads only
-the lookups' 160 MB/s, and the medians are under 1 ms. What remains:
+With those changes, b6c3ac37 read only the lookups' 160 MB/s, and the medians were under 1 ms. But the p99 was 67 ms for uniform keys, and 3.9 s
+for skewed ones, from a stall of unknown cause. Just after the load it answered 940 lookups/s: once compactions had delayed the lookups beyond their
+timeout, nearly all timed out for the whole minute, also while the disk was idle. 200 concurrent listings hold 500 MB of pages.
 
-- Three quarters of the uniform lookups overflow into gRPC calls. A batch of one connection waits for its slowest read before the
-  next begins, so the connection carries about 5,000 a second. An ordered pipeline without that barrier is the next thing to try.
-- An overload does not end by itself. Once the compactions had delayed the lookups beyond their timeout, nearly all timed out for the whole
-  minute, also while the disk was idle. a5f72c57 kept its rate in that phase, on another VM, so this may be a regression.
-- 200 concurrent listings hold 500 MB of pages.
+## An overload that did not end
+
+It needs no disk. With one site, 900,000 entries and `bench index --duration 40s`, a SIGSTOP of the core for 8 s made 14% to 24% of all lookups fail,
+although their timeout is 10 s. Two loops sustained it:
+
+- A core admits 1,024 open calls of a user. The client retried each of its other 100,000 lookups until its timeout, and the refusals competed with the answers.
+- Health checks counted against the same limit. A refused one made the client cancel and repeat every open call.
+
+Health checks now have their own count, and a client keeps its lookups beyond 256 calls in a queue. They were measured together, on 32 idle vCPUs.
+
+| Queue | Failed lookups of 800,000 |
+|---|---|
+| None | 183,336; then, alternating with the last row, 109,622, 193,324, 139,769 |
+| Newest first once the oldest has used half of its timeout | 21,062: the oldest could still have been answered |
+| **Newest first once it has a tenth left** | 0, 0, 0 |
+
+Two simpler orders were rejected without a run. Oldest first sends each lookup of a lasting overload just before its timeout, and newest first starves the
+callers of a closed loop. Nothing bounds the reads of all clients together, except the 1,024 calls of each user and the 256 lookups of each connection.
+
+## No barrier between batches
+
+A batch waited for its slowest read before the next began, so a connection carried about 5,000 lookups/s, and the rest became gRPC calls. Batches now overlap,
+and only their writes are ordered. The reader still answers in turn unless the lookups of the last 20 ms were slow and took a quarter of that time.
+
+These are alternating runs of [the manual's command](../../docs/performance/index.md#beyond-the-memory), which evicts the tables from the page cache and needs no
+control group. The later build also has the queue, which these runs were not made to fill. The host withheld 448 CPU-s in its second run, and 175 and 75 in the last two of the earlier build.
+
+| Milliseconds | With the barrier | Without |
+|---|---|---|
+| Uniform, just after the load: p99 | 114, 206, 145 | 16, 16, 19 |
+| Uniform: p99 | 103, 137, 100 | 14, 463, 15 |
+| Skewed: median | 4.7, 13.5, 11.3 | 0.9, 1.8, 1.0 |
+| Skewed: p99 | 20, 27, 25 | 7.5, 29, 9.1 |
+| `--case peak` in memory, thousand lookups/s | 184, 167 | 171, 173 |
+
+A uniform lookup now costs 210 µs of CPU time: half in Pebble's `Get` with its read, 10% in scheduling, and 8% in the growth of new goroutines' stacks.
+Replies stay in order, so one slow read delays those behind it. Neither the 3.9 s nor the 940 lookups/s appeared in these runs, with either build.

@@ -135,3 +135,23 @@ By that ratio, 8 processors behind 10 Gbit/s are the same case, but one VM could
 The case for which it was added, 8 vCPUs with the load, shows no gain. With four processors it costs 25% of the
 fetch, because the budget ends the search while the link is still the limit. Choosing the codec by what limits
 the transfer would avoid that, and was not built.
+
+## The pacing of garbage collections, and the lookup p99
+
+The lookup p99 during the main job on 100,000 small files at 40 ms had been 43 and 48 ms, against 20 ms on 6960906. **I suspected the pacing, wrongly.**
+These runs alternated on 32 idle vCPUs. The last row is from later runs on two other VMs, one of them with profiling.
+
+| Nodes | Lookup p99, ms | Lookups repeated with gRPC after the loss of two sites | Turnaround ratio |
+|---|---|---|---|
+| 6960906 | 12.7, 42.9 | 0, 4,032 | 5.88, 4.75 |
+| f5334cdc | 17.7, 42.1 | 2,236, 3,740 | 4.42, 4.14 |
+| With `GOGC=100` | 13.1, 42.4 | 2,252, 1,905 | 3.76, 3.99 |
+| [Learners replace a killed source](../bugs/stale-replicas/learner_waits_for_killed_source.md) | 12.8, 7.3, 10.1, 9.6 | 0, 0, 0, not counted | 4.83, 3.72, 4.27, 4.28 |
+
+The p99 had two modes in every build, since about 1% of the lookups took a round trip. These few runs show no gain from the pacing either; it stays for the memory of large heaps.
+
+The remaining lookups over 5 ms are mostly in `protect` and the restore, in which the 56 nodes, the links and the generator compete for the processors: the generator
+itself sends its lookups 4 to 8 ms late at p99. In the phases with little other work the p99 is 2 to 4 ms.
+
+The profiles show no large local term. In `protect`, capsules are 38% of the agent's time, and applying the commits 56% of the 14 cores'. In the restore,
+the kernel's creation of files is 55% of the client's ([many-small-fetches](many-small-fetches.md)).
