@@ -74,11 +74,12 @@ a hop to each step of a small protect at half of the sites.
 
 | Change | Protocol simulation: 10.4 MB from 13 sites at 4 MB/s; the slowest small command | Processes: the one file; the leader's bytes |
 |---|---|---|
-| Neither | 36.5 s; 32.1 s | 23.2, 21.0, 14.8 s; 91 MB |
+| Neither | 36.5 s; 32.1 s | 23.2, 21.0, 14.8, 22.0 s; 91 MB |
 | Admission | 36.4 s; 2.7 s | 2.7, 1.7 s; 91 MB in the run with one leader |
-| Admission and pulls | 20.0 s; 2.7 s | 1.4, 4.1, 3.9, 2.5 s; 55 to 60 MB |
+| Admission and pulls | 20.0 s; 2.7 s | 1.4, 4.1, 3.9, 2.5, 1.5, 1.8, 3.1 s; 54 to 60 MB |
 
-The processes ran at load averages of 100 to 800, where the bulk protects took 18 to 34 s in every variant, so only the simulation shows that gain. Virtual time was no help,
+The processes ran at load averages of 100 to 800, and the leader's link varied. With one of 30 Mbit/s, the bulk protects took 25 to 26 s
+before, and 19 to 26 s with both changes, the slowest at the highest load. Virtual time was no help,
 since its links have no rate.
 
 Random faults on those narrow links found another collapse, which 16 of 16 seeds showed without either change. Raft repeats its probe of a follower, with 512 KiB of entries, at

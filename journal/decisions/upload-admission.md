@@ -5,16 +5,18 @@ one site, each with 10 MB, on a packet-level link of 100 Mbit/s that needs 52 s 
 start behind a full queue, take that delay for the path's, and answer the losses with more connections. A row or a probe's new connection then takes over
 3 s, so working stores count as failed, and their groups are sent again. Raft's connections have the same losses.
 
-All runs had load averages of 200 to 800 on 32 cores, which also delay the link emulator. Each line is one run, unless it has several figures.
+All runs had load averages of 120 to 800 on 32 cores, which also delay the link emulator. Each line is one run, unless it has several figures.
 
 | Variant | Slowest job, s | Sent, MB | Groups sent again | Connections | Slowest Raft write, s |
 |---|--:|--:|--:|--:|--:|
-| f5334cdc | 117, 108 | 1,225, 1,133 | 700, 529 | 7,749, 7,953 | 23.3, 4.6 |
+| f5334cdc | 117, 108, 111 | 1,225, 1,133, 1,120 | 700, 529, 477 | 7,749, 7,953, 7,963 | 23.3, 4.6, 18.4 |
+| Only this: any byte from a store, such as a session's report, counts as contact | 96 | 951 | 166 | 8,112 | 24.2 |
 | Only admission by the site's core | 60 | 726 | 14 | 3,429 | 1.0 |
 | Both, and the admitted agents divide the rate | 63 | 687 | 0 | 2,977 | 1.6 |
-| They also divide the connections | 60, 62 | 684, 679 | 0, 0 | 2,870, 2,929 | 1.1, 2.2 |
+| They also divide the connections | 60, 62, 58 | 684, 679, 687 | 0, 0, 1 | 2,870, 2,929, 2,910 | 1.1, 2.2, 0.5 |
 
-The remaining connections are mostly those of finished jobs, which close after 90 s.
+The remaining connections are mostly those of finished jobs, which close after 90 s. One job of 200 MB at 250 Mbit/s took a median of 10.0 s before
+and after, in seven alternating runs each: 9.9 to 11.3 s, and 9.5 to 10.9 s.
 
 **Where to admit.** The agents are separate processes, and only their core sees them all. A wait inside `ReserveStripes` would also bound earlier
 agents, but a lane reserves ahead and a root waits for its parts, so jobs would hold slots while they wait for each other. A slot is therefore taken just before
