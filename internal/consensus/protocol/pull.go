@@ -108,6 +108,19 @@ func (g *group) maintainPulls() {
 	g.sendPull()
 }
 
+// replaceSource makes a learner that pulls from siteID choose another source at once. The source's silence would
+// show its failure only after two or three pings. siteID can be a source again after its next answer.
+func (g *group) replaceSource(siteID uint32) {
+	state := &g.pulling
+	delete(state.sourceCommits, siteID)
+	if state.sourceID == siteID {
+		g.stopPulling()
+		state.sourceID = g.chooseSource()
+		state.attempt++
+		g.sendPull()
+	}
+}
+
 // chooseSource returns one of the nearest followers that keep up, or 0. It prefers the current one.
 func (g *group) chooseSource() uint32 {
 	r, state := g.replica, &g.pulling
