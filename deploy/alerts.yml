@@ -134,6 +134,13 @@ groups:
         annotations:
           summary: "{{ $value }} scheduled or detached protects of this site are overdue or have failed"
           runbook: jobs-are-failing
+      - alert: FedstoreScheduledSnapshotOld
+        expr: fedstore_schedule_success_age_seconds > 2 * fedstore_schedule_interval_seconds + 86400
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Job {{ $labels.job_id }} has saved no complete snapshot of {{ $labels.collection }} for {{ $value | humanizeDuration }}"
+          runbook: jobs-are-failing
       - alert: FedstorePledgeNearlyFull
         expr: fedstore_site_used_bytes > 0.8 * fedstore_site_pledged_bytes
         for: 1h

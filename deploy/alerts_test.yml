@@ -47,6 +47,14 @@ tests:
       - {series: 'fedstore_repaired_bytes_total{instance="healthy"}', values: '0+1x180'}
       - {series: 'fedstore_site_pledged_bytes{peer="east",instance="faulty"}', values: '100+0x180'}
       - {series: 'fedstore_site_pledged_bytes{peer="east",instance="healthy"}', values: '100+0x180'}
+      - {series: 'fedstore_compaction_overdue_stripes{instance="faulty"}', values: '3+0x180'}
+      - {series: 'fedstore_compaction_overdue_stripes{instance="healthy"}', values: '0+0x180'}
+      - {series: 'fedstore_jobs_failing{instance="faulty"}', values: '1+0x180'}
+      - {series: 'fedstore_jobs_failing{instance="healthy"}', values: '0+0x180'}
+      - {series: 'fedstore_schedule_success_age_seconds{collection="c",job_id="1",instance="faulty"}', values: '86400+60x180'}
+      - {series: 'fedstore_schedule_interval_seconds{collection="c",job_id="1",instance="faulty"}', values: '3600+0x180'}
+      - {series: 'fedstore_schedule_success_age_seconds{collection="c",job_id="1",instance="healthy"}', values: '604800+60x180'}
+      - {series: 'fedstore_schedule_interval_seconds{collection="c",job_id="1",instance="healthy"}', values: '604800+0x180'}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 3h
@@ -68,5 +76,8 @@ tests:
           - {labels: '{alertname="FedstoreStripesWithoutMargin",instance="faulty"}', value: 1}
           - {labels: '{alertname="FedstoreRepairStalled",instance="faulty"}', value: 1}
           - {labels: '{alertname="FedstoreDurableWritesRefused",instance="faulty"}', value: 1}
+          - {labels: '{alertname="FedstoreCompactionOverdue",instance="faulty"}', value: 1}
+          - {labels: '{alertname="FedstoreJobsFailing",instance="faulty"}', value: 1}
+          - {labels: '{alertname="FedstoreScheduledSnapshotOld",instance="faulty"}', value: 1}
           - {labels: '{alertname="FedstorePledgeNearlyFull",instance="faulty"}', value: 1}
           - {labels: '{alertname="FedstoreFragmentDiskFailed",instance="faulty"}', value: 1}

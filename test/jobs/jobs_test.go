@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -102,6 +103,8 @@ func TestCancelledJobCommitsNothing(t *testing.T) {
 }
 
 func TestScheduleProtectsUpdatesAndShowsFailures(t *testing.T) {
+	alertRules, err := os.ReadFile("../../deploy/alerts.yml")
+	require.NoError(t, err)
 	runFixture(t, newSmallFiles(), func(f *fixture) {
 		f.runCommand(0, "project", "create", "study")
 		f.runCommand(0, "project", "add", "study", "data:raw")
@@ -119,6 +122,9 @@ func TestScheduleProtectsUpdatesAndShowsFailures(t *testing.T) {
 		requireFlag := func(expected int) {
 			metrics, err := f.GetCoreMetrics(f.t.Context(), ownerSite)
 			require.NoError(f.t, err)
+			for _, name := range regexp.MustCompile(`fedstore_schedule_\w+`).FindAllString(string(alertRules), -1) {
+				require.Contains(f.t, metrics, fmt.Sprintf(`%s{collection="data",job_id="%s"} `, name, jobID))
+			}
 			require.Contains(f.t, metrics, fmt.Sprintf(`fedstore_schedule_failing{collection="data",job_id="%s"} %d`, jobID, expected))
 		}
 		requireFlag(0)

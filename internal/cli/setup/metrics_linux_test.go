@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,6 +32,9 @@ func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	names := regexp.MustCompile(`fedstore_\w+`).FindAllString(string(rules), -1)
 	require.NotEmpty(t, names)
 	for _, name := range names {
+		if strings.HasPrefix(name, "fedstore_schedule_") {
+			continue // These exist only with a schedule, so test/jobs checks them.
+		}
 		require.True(t, regexp.MustCompile("\n"+name+"[ {]").MatchString(exported), "no node exports %s", name)
 	}
 }

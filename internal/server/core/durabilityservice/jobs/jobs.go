@@ -354,6 +354,7 @@ func (s *service) collectMetrics(_ context.Context, samples node.Samples) error 
 		age := time.Duration(status.NowNs - cmp.Or(job.LastSuccessNs, job.CreatedNs))
 		samples.AddGauge("schedule_success_age_seconds",
 			"Time since the start of a schedule's last run without a failure, or since its creation.", age.Seconds(), labels...)
+		samples.AddGauge("schedule_interval_seconds", "The interval of a schedule.", time.Duration(job.Options.IntervalNs).Seconds(), labels...)
 		samples.AddFlag("schedule_failing", "Whether a schedule is overdue, or its last run has failed.", isFailing, labels...)
 	})
 	samples.AddGauge("jobs_failing", "Active jobs that are overdue, or whose last run has failed.", float64(failingCount))
