@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"bytes"
 	"context"
 	"errors"
 
@@ -177,10 +178,14 @@ func listEntries(ctx context.Context, r *view.Request, message *pb.ListRequest, 
 		if err != nil {
 			return err
 		}
-		message.StartAfter, message.Version, message.SkipFileCount = result.ResumeAfter, listQuery.Version, listQuery.skipFileCount
+		// A last page without entries skips files but leaves ResumeAfter, from which the count must still apply.
+		if !bytes.Equal(message.StartAfter, result.ResumeAfter) {
+			message.SkipFileCount = listQuery.skipFileCount
+		}
+		message.StartAfter, message.Version = result.ResumeAfter, listQuery.Version
 		return send(&pb.ListPage{
 			Entries: result.Entries, StalenessNs: r.GetStalenessNanos(groups), ResumeAfter: result.ResumeAfter,
-			Version: listQuery.Version, RegionCheck: regionCheck, HasChanges: listQuery.baselineID != nil, SkipFileCount: listQuery.skipFileCount,
+			Version: listQuery.Version, RegionCheck: regionCheck, HasChanges: listQuery.baselineID != nil, SkipFileCount: message.SkipFileCount,
 		})
 	})
 }

@@ -46,16 +46,18 @@ func TestPrefilterOmitsPathsAcrossPages(t *testing.T) {
 		f.PublishFiles(link)
 		f.ShareFiles("all", "data")
 		for skipFileCount, expected := range map[int][]string{len(files) - 1: {"data/c=4", "data/É/z.bam=9"}, len(files): nil, len(files) + 1: nil} {
-			f.RequireListing(catalogtest.Bob, &pb.ListRequest{Name: "all", Recursive: true, SkipFileCount: uint64(skipFileCount)}, expected...)
+			request := &pb.ListRequest{Name: "all", Recursive: true, SkipFileCount: uint64(skipFileCount)}
+			f.RequireListing(catalogtest.Bob, request, expected...)
+			stream, err := f.ConnectClients(catalogtest.Bob).List(f.Ctx, request)
+			require.NoError(t, err)
+			// A stream can fail after any page, also after the last.
+			for _, remaining := range [][]string{expected, nil} {
+				page, err := stream.Recv()
+				require.NoError(t, err)
+				request.StartAfter, request.SkipFileCount = page.ResumeAfter, page.SkipFileCount
+				f.RequireListing(catalogtest.Bob, request, remaining...)
+			}
 		}
-		request := &pb.ListRequest{Name: "all", Recursive: true, SkipFileCount: uint64(len(files) - 1)}
-		stream, err := f.ConnectClients(catalogtest.Bob).List(f.Ctx, request)
-		require.NoError(t, err)
-		page, err := stream.Recv()
-		require.NoError(t, err)
-		require.Empty(t, page.Entries)
-		request.StartAfter, request.SkipFileCount = page.ResumeAfter, page.SkipFileCount
-		f.RequireListing(catalogtest.Bob, request, "data/c=4", "data/É/z.bam=9")
 		_, err = f.ListEntries(catalogtest.Alice, &pb.ListRequest{Name: "data", Recursive: true, SkipFileCount: 1})
 		catalogtest.RequireCode(t, errcode.Invalid, err)
 	})
