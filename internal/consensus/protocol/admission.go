@@ -15,9 +15,10 @@ const (
 	minBulkCommandBytes = 16 << 10
 	// soleSiteWindowBytes holds the entries of two full stripes, so that one job does not wait for the window to grow.
 	soleSiteWindowBytes = 1 << 20
-	// windowHeartbeats is the time whose applied bytes are the window. It exceeds a commit's latency, so that the window
-	// grows until the link or Apply is the limit.
-	windowHeartbeats = 2
+	// The window has the applied bytes of windowLatencyCount times a commit's latency, within these bounds. So it grows
+	// until the link or Apply is the limit.
+	windowLatencyCount                       = 3
+	minWindowHeartbeats, maxWindowHeartbeats = 2, 20
 	// backlogTicks is how long learners keep pulling after commands last waited for the leader's link.
 	backlogTicks = 5 * pingTicks
 )
@@ -29,7 +30,7 @@ type admission struct {
 	// lastSiteID proposed the last bulk command that was admitted.
 	lastSiteID uint32
 	// appliedBytes has the bulk entries that were applied in each of the last heartbeats, the current one first.
-	appliedBytes [windowHeartbeats]int
+	appliedBytes [maxWindowHeartbeats]int
 	// backloggedHeartbeats counts the successive heartbeats at which commands waited for replication.
 	backloggedHeartbeats int
 	backloggedUntilTick  uint64
@@ -90,11 +91,17 @@ func (g *group) getBacklogBytes(previousIndex uint64) int {
 	return getBulkBytes(g.log.getCachedEntries(previousIndex)) + getBulkBytes(g.proposals.unappended)
 }
 
+// getWindowHeartbeats estimates a commit's latency without the time for its transmission, which grows with the window.
+func (r *Replica) getWindowHeartbeats() int {
+	latency := r.quorumRoundTrip%lowBandwidthPenalty + r.syncDuration
+	return min(max(int(windowLatencyCount*latency/(heartbeatTicks*TickInterval))+1, minWindowHeartbeats), maxWindowHeartbeats)
+}
+
 func (g *group) hasRoom(command *pb.RaftCommand) bool {
 	state := &g.leadership.admission
 	backlogBytes := g.getBacklogBytes(g.applied.GetIndex())
 	windowBytes := 0
-	for _, sizeBytes := range state.appliedBytes {
+	for _, sizeBytes := range state.appliedBytes[:g.replica.getWindowHeartbeats()] {
 		windowBytes += sizeBytes
 	}
 	isSoleSite := len(state.queues) == 1 && state.lastSiteID == command.GetSiteId()

@@ -73,6 +73,15 @@ func TestAdmissionDoesNotLimitFastLinks(t *testing.T) {
 	require.Zero(t, w.Counts["relays"])
 }
 
+func TestAdmissionWindowGrowsWithSlowSyncs(t *testing.T) {
+	t.Parallel()
+	w := startFederation(t, 1, 1_250_000_000)
+	w.SyncDelay = 700 * time.Millisecond
+	// A window of half a second's bytes needs 10 s.
+	w.RunUntil("the commands of all sites", 6*time.Second, proposeBulkCommands(w, 13, 8, 20_000))
+	w.Finish()
+}
+
 func TestBulkCommandsSurviveTheLossOfTheirLeader(t *testing.T) {
 	t.Parallel()
 	w := startFederation(t, 1, 4_000_000)

@@ -85,6 +85,8 @@ type Replica struct {
 	writes []*pendingWrite
 	// pendingWriteTicks counts the ticks with a pending write since the last ReportWritten.
 	pendingWriteTicks int
+	// syncDuration is the time that the last synced write took.
+	syncDuration time.Duration
 }
 
 // MakeRaftID returns the Raft ID of a site's core whose disk was empty when it drew incarnation.

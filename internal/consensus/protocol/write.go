@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,6 +14,7 @@ import (
 type pendingWrite struct {
 	write     LogWrite
 	responses []response
+	startedAt time.Duration
 }
 
 // response is a message for the given boot of its receiver; boot is nil for a local message.
@@ -64,7 +66,7 @@ func (g *group) saveLog(write LogWrite) {
 }
 
 func (r *Replica) startWrite(pending *pendingWrite) {
-	r.writes = append(r.writes, pending)
+	r.writes, pending.startedAt = append(r.writes, pending), r.now
 	r.effects.Writes = append(r.effects.Writes, pending.write)
 }
 
@@ -100,6 +102,9 @@ func (r *Replica) ReportWritten(count int) {
 	written := r.writes[:count]
 	r.writes, r.pendingWriteTicks = r.writes[count:], 0
 	for _, pending := range written {
+		if !pending.write.SkipsSync {
+			r.syncDuration = r.now - pending.startedAt
+		}
 		if pending.write.BootTable != nil {
 			r.durableBootTable = pending.write.BootTable
 			r.answerDeferredQueries()

@@ -125,6 +125,7 @@ func (c *core) runEvent(event func()) {
 		if slices.ContainsFunc(writes, func(write protocol.LogWrite) bool { return !write.SkipsSync }) {
 			w.Counts["log syncs"]++
 		}
+		c.writesDoneAt = max(c.writesDoneAt, w.now+w.SyncDelay)
 		c.scheduleDiskOperation(&c.writesDoneAt, func() {
 			for _, write := range writes {
 				c.unsynced = append(c.unsynced, write)

@@ -60,6 +60,8 @@ type World struct {
 	// FaultRate is the probability, per message or disk operation, of each of: loss, duplication, a
 	// delay of seconds, a slow disk, and a cancelled proposal.
 	FaultRate float64
+	// SyncDelay is added to each log write. Writes that overlap share it, as in a group commit.
+	SyncDelay time.Duration
 	// StepsClocks lets InjectFault move the clock of one site by years.
 	StepsClocks bool
 	// AllowsForks ends the checks that hold only while at most one disk is old.
