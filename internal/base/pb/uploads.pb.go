@@ -77,8 +77,10 @@ type AdmitUploadRequest struct {
 	State       AdmitUploadRequest_State `protobuf:"varint,3,opt,name=state,proto3,enum=fedstore.v1.AdmitUploadRequest_State" json:"state,omitempty"`
 	// The bytes of fragments that the upload has sent in each second, on average.
 	BytesPerSecond uint64 `protobuf:"varint,4,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The upload waits for its files, its CPU or its job's rate limit, and not for the network.
+	IsLimitedLocally bool `protobuf:"varint,5,opt,name=is_limited_locally,json=isLimitedLocally,proto3" json:"is_limited_locally,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AdmitUploadRequest) Reset() {
@@ -139,10 +141,17 @@ func (x *AdmitUploadRequest) GetBytesPerSecond() uint64 {
 	return 0
 }
 
+func (x *AdmitUploadRequest) GetIsLimitedLocally() bool {
+	if x != nil {
+		return x.IsLimitedLocally
+	}
+	return false
+}
+
 type AdmitUploadResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	IsAdmitted bool                   `protobuf:"varint,1,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
-	// The agents that share the site's link, since they have an admitted upload.
+	// The agents that share the site's link, since they have an admitted upload that is not limited locally.
 	SenderCount   uint32 `protobuf:"varint,2,opt,name=sender_count,json=senderCount,proto3" json:"sender_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -196,12 +205,13 @@ var File_fedstore_v1_uploads_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_uploads_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/uploads.proto\x12\vfedstore.v1\"\xfb\x01\n" +
+	"\x19fedstore/v1/uploads.proto\x12\vfedstore.v1\"\xa9\x02\n" +
 	"\x12AdmitUploadRequest\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12!\n" +
 	"\fpayload_size\x18\x02 \x01(\x04R\vpayloadSize\x12;\n" +
 	"\x05state\x18\x03 \x01(\x0e2%.fedstore.v1.AdmitUploadRequest.StateR\x05state\x12(\n" +
-	"\x10bytes_per_second\x18\x04 \x01(\x04R\x0ebytesPerSecond\">\n" +
+	"\x10bytes_per_second\x18\x04 \x01(\x04R\x0ebytesPerSecond\x12,\n" +
+	"\x12is_limited_locally\x18\x05 \x01(\bR\x10isLimitedLocally\">\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_WAITING\x10\x00\x12\x11\n" +
 	"\rSTATE_SENDING\x10\x01\x12\x0f\n" +

@@ -27,6 +27,7 @@ func (u *stripeUpload) waitForSlot(ctx context.Context) (release func()) {
 		defer cancel()
 		response, err := p.uploads.AdmitUpload(ctx, &pb.AdmitUploadRequest{
 			StripeId: u.stripeID, PayloadSize: geometry.GetPayloadSize(), State: state, BytesPerSecond: uint64(bytesPerSecond),
+			IsLimitedLocally: u.encoder.isBottleneck(),
 		})
 		if response.GetIsAdmitted() {
 			p.dialer.ShareLink(response.SenderCount, 3*slotRenewalInterval)

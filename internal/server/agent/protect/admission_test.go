@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
@@ -16,11 +17,11 @@ import (
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
 )
 
-// admissionFunc is a core that answers whether an upload in a state is admitted.
-type admissionFunc func(pb.AdmitUploadRequest_State) (bool, error)
+// admissionFunc is a core that answers whether an upload is admitted.
+type admissionFunc func(*pb.AdmitUploadRequest) (bool, error)
 
 func (f admissionFunc) AdmitUpload(_ context.Context, request *pb.AdmitUploadRequest, _ ...grpc.CallOption) (*pb.AdmitUploadResponse, error) {
-	isAdmitted, err := f(request.State)
+	isAdmitted, err := f(request)
 	return &pb.AdmitUploadResponse{IsAdmitted: isAdmitted}, err
 }
 
@@ -43,8 +44,8 @@ func TestUploadWaitsForItsSlotAndReportsActivity(t *testing.T) {
 				earlySentBytes.Add(progress.SentBytes)
 			}
 		}
-		p.uploads = admissionFunc(func(state pb.AdmitUploadRequest_State) (bool, error) {
-			if state == pb.AdmitUploadRequest_STATE_ENDED {
+		p.uploads = admissionFunc(func(request *pb.AdmitUploadRequest) (bool, error) {
+			if request.State == pb.AdmitUploadRequest_STATE_ENDED {
 				close(ended)
 			}
 			time.Sleep(10 * time.Millisecond)
@@ -62,12 +63,40 @@ func TestUploadProceedsWithoutAdmission(t *testing.T) {
 		f.addFiles(size)
 		var hasCalled atomic.Bool
 		f.requireSavedWith(func(p *jobPipeline) {
-			p.uploads = admissionFunc(func(pb.AdmitUploadRequest_State) (bool, error) {
+			p.uploads = admissionFunc(func(*pb.AdmitUploadRequest) (bool, error) {
 				hasCalled.Store(true)
 				return false, errcode.New(errcode.Unavailable, "no core answers")
 			})
 		})
 		require.Equal(t, expectsCall, hasCalled.Load())
+	}
+}
+
+func TestUploadReportsWhetherItIsLimitedLocally(t *testing.T) {
+	t.Parallel()
+	for _, expectsLocalLimit := range []bool{false, true} {
+		f := newFixture(t, 4, 2, 2)
+		f.addFiles(16 << 20)
+		limiter := rate.NewLimiter(4<<20, 32<<10)
+		var hasExpectedReport atomic.Bool
+		if !expectsLocalLimit {
+			for site := range f.stores {
+				f.interceptUploads(site, func(int) bool { return limiter.WaitN(f.Context(), limiter.Burst()) == nil })
+			}
+		}
+		f.requireSavedWith(func(p *jobPipeline) {
+			if expectsLocalLimit {
+				p.job.Limiter = limiter
+			}
+			p.uploads = admissionFunc(func(request *pb.AdmitUploadRequest) (bool, error) {
+				if request.BytesPerSecond > 0 && request.IsLimitedLocally == expectsLocalLimit {
+					hasExpectedReport.Store(true)
+					limiter.SetLimit(rate.Inf)
+				}
+				return true, nil
+			})
+		})
+		require.True(t, hasExpectedReport.Load(), "expectsLocalLimit: %v", expectsLocalLimit)
 	}
 }
 

@@ -53,6 +53,8 @@ type stripeEncoder struct {
 	rowAddends map[int][]byte
 	// skipsChecks is set if the caller knows the fragments' hashes.
 	skipsChecks bool
+	// waitingStreamCount counts the streams that wait for a batch or for limiter.
+	waitingStreamCount atomic.Int32
 	// running includes the check of each released batch. fault is the error of one that failed.
 	running sync.WaitGroup
 	fault   atomic.Pointer[error]
@@ -65,6 +67,12 @@ func newStripeEncoder(payload rangeFiller, geometry erasure.Geometry, workers *s
 
 func (e *stripeEncoder) getBatchCount() int {
 	return (e.geometry.GetRowCount() + e.rowsPerBatch - 1) / e.rowsPerBatch
+}
+
+// isBottleneck reports whether at least three quarters of the streams wait for the encoder. Up to half may only be ahead
+// of the others.
+func (e *stripeEncoder) isBottleneck() bool {
+	return 4*int(e.waitingStreamCount.Load()) >= 3*e.geometry.GetGroupCount()
 }
 
 // batch is consecutive rows of the groups of one pass.

@@ -78,18 +78,9 @@ func (s *groupStream) consumeBytes(write func([]byte) (int, error)) (int, error)
 	if s.ctx.Err() != nil {
 		return 0, context.Cause(s.ctx)
 	}
-	if len(s.pending) == 0 {
-		if err := s.loadRow(); err != nil {
-			s.cancel(err)
-			return 0, err
-		}
-	}
-	data := s.pending
-	if limiter := s.encoder.limiter; limiter != nil {
-		data = data[:min(len(data), limiter.Burst())]
-		if err := limiter.WaitN(s.ctx, len(data)); err != nil {
-			return 0, cmp.Or(context.Cause(s.ctx), err)
-		}
+	data, err := s.waitForBytes()
+	if err != nil {
+		return 0, err
 	}
 	size, err := write(data)
 	s.pending = s.pending[size:]
@@ -98,6 +89,26 @@ func (s *groupStream) consumeBytes(write func([]byte) (int, error)) (int, error)
 		s.releaseBatch()
 	}
 	return size, err
+}
+
+// waitForBytes returns the pending bytes that the limiter permits. It requires readMutex.
+func (s *groupStream) waitForBytes() ([]byte, error) {
+	s.encoder.waitingStreamCount.Add(1)
+	defer s.encoder.waitingStreamCount.Add(-1)
+	if len(s.pending) == 0 {
+		if err := s.loadRow(); err != nil {
+			s.cancel(err)
+			return nil, err
+		}
+	}
+	data := s.pending
+	if limiter := s.encoder.limiter; limiter != nil {
+		data = data[:min(len(data), limiter.Burst())]
+		if err := limiter.WaitN(s.ctx, len(data)); err != nil {
+			return nil, cmp.Or(context.Cause(s.ctx), err)
+		}
+	}
+	return data, nil
 }
 
 func (s *groupStream) loadRow() error {

@@ -15,6 +15,7 @@ const (
 	// bottleneck. Until an upload has measured its rate, it counts with assumedBytesPerSecond or its share.
 	assumedBytesPerSecond = 12_500_000
 	// The link may be slower than declared. Beyond maxSlowCount, each upload needs minBytesPerSecond of the measured total.
+	// One that is limited locally does not count, since its rate says nothing about the link.
 	maxSlowCount      = 12
 	minBytesPerSecond = 3_000_000
 	// Stripes below minLargeSize have slots of their own, so that they do not wait for one of a gigabyte.
@@ -27,6 +28,7 @@ type upload struct {
 	publisherID, stripeID uint64
 	owner                 string
 	isLarge, isAdmitted   bool
+	isLimitedLocally      bool
 	admitted              chan struct{}
 	// bytesPerSecond is nil until the upload has measured it.
 	bytesPerSecond *uint64
@@ -56,7 +58,7 @@ func (q *queue) updateUpload(publisher *pb.Publisher, request *pb.AdmitUploadReq
 	switch request.State {
 	case pb.AdmitUploadRequest_STATE_SENDING: // Another core, or an earlier process, may have admitted it.
 		current.admitUpload()
-		current.bytesPerSecond = new(min(request.BytesPerSecond, linkBytesPerSecond))
+		current.bytesPerSecond, current.isLimitedLocally = new(min(request.BytesPerSecond, linkBytesPerSecond)), request.IsLimitedLocally
 	case pb.AdmitUploadRequest_STATE_ENDED:
 		current.expiry = now
 	default:
@@ -68,13 +70,13 @@ func (q *queue) updateUpload(publisher *pb.Publisher, request *pb.AdmitUploadReq
 	return current.admitted
 }
 
-// countSenders returns the number of agents that have an admitted upload.
+// countSenders returns the number of agents that have an admitted upload that is not limited locally.
 func (q *queue) countSenders() uint32 {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	publisherIDs := map[uint64]bool{}
 	for _, current := range q.uploads {
-		if current.isAdmitted {
+		if current.isAdmitted && !current.isLimitedLocally {
 			publisherIDs[current.publisherID] = true
 		}
 	}
@@ -91,21 +93,23 @@ func (u *upload) admitUpload() {
 // selectUpload returns nil, or the first waiting upload that has a slot, of the owners with the fewest admitted ones.
 func (q *queue) selectUpload(linkBytesPerSecond uint64) (selected *upload) {
 	countsBySize, countsByOwner := map[bool]uint64{}, map[string]int{}
-	var measuredRate, assumedRate uint64
+	var measuredRate, assumedRate, linkLimitedCount uint64
 	for _, current := range q.uploads {
 		if !current.isAdmitted {
 			continue
 		}
 		countsBySize[current.isLarge]++
 		countsByOwner[current.owner]++
+		if !current.isLimitedLocally {
+			linkLimitedCount++
+		}
 		if current.bytesPerSecond != nil {
 			measuredRate += *current.bytesPerSecond
 		} else {
 			assumedRate += min(assumedBytesPerSecond, linkBytesPerSecond/minSlotCount)
 		}
 	}
-	hasIdleLink := measuredRate+assumedRate < linkBytesPerSecond/3*2 &&
-		countsBySize[false]+countsBySize[true] < max(maxSlowCount, measuredRate/minBytesPerSecond)
+	hasIdleLink := measuredRate+assumedRate < linkBytesPerSecond/3*2 && linkLimitedCount < max(maxSlowCount, measuredRate/minBytesPerSecond)
 	for _, current := range q.uploads {
 		hasSlot := hasIdleLink || countsBySize[current.isLarge] < minSlotCount
 		if !current.isAdmitted && hasSlot && (selected == nil || countsByOwner[current.owner] < countsByOwner[selected.owner]) {

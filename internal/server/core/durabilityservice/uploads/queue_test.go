@@ -67,6 +67,17 @@ func TestSlowUploadsAdmitMoreUpToABound(t *testing.T) {
 	require.Empty(t, requestSlots(&q, "alice", 13, 50))
 }
 
+func TestLocallyLimitedUploadsBlockOthersOnlyByTheirRates(t *testing.T) {
+	var q queue
+	request := &pb.AdmitUploadRequest{State: sending, PayloadSize: largeSize, IsLimitedLocally: true}
+	reportUploads(&q, "alice", 1, 2*maxSlowCount, request)
+	require.Equal(t, []uint64{51}, requestSlots(&q, "bob", 51, 51))
+	require.EqualValues(t, 1, q.countSenders())
+	request.BytesPerSecond = linkRate / maxSlowCount
+	reportUploads(&q, "alice", 1, maxSlowCount, request)
+	require.Empty(t, requestSlots(&q, "bob", 52, 52))
+}
+
 func TestOnlyMeasuredRatesRaiseTheBoundOnAFastLink(t *testing.T) {
 	var q queue
 	countAdmitted := func(request *pb.AdmitUploadRequest, stripeCount uint64) int {
