@@ -110,8 +110,10 @@ func (q *queue) selectUpload(linkBytesPerSecond uint64) (selected *upload) {
 		}
 	}
 	hasIdleLink := measuredRate+assumedRate < linkBytesPerSecond/3*2 && linkLimitedCount < max(maxSlowCount, measuredRate/minBytesPerSecond)
+	// The link may also be faster than declared. Each upload then needs assumedBytesPerSecond of the measured total.
+	hasFasterLink := measuredRate > linkBytesPerSecond && countsBySize[false]+countsBySize[true] < measuredRate/assumedBytesPerSecond
 	for _, current := range q.uploads {
-		hasSlot := hasIdleLink || countsBySize[current.isLarge] < minSlotCount
+		hasSlot := hasIdleLink || hasFasterLink || countsBySize[current.isLarge] < minSlotCount
 		if !current.isAdmitted && hasSlot && (selected == nil || countsByOwner[current.owner] < countsByOwner[selected.owner]) {
 			selected = current
 		}

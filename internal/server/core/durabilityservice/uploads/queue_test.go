@@ -78,17 +78,28 @@ func TestLocallyLimitedUploadsBlockOthersOnlyByTheirRates(t *testing.T) {
 	require.Empty(t, requestSlots(&q, "bob", 52, 52))
 }
 
-func TestOnlyMeasuredRatesRaiseTheBoundOnAFastLink(t *testing.T) {
-	var q queue
-	countAdmitted := func(request *pb.AdmitUploadRequest, stripeCount uint64) int {
-		for request.StripeId = 1; request.StripeId <= stripeCount; request.StripeId++ {
-			q.updateUpload(&pb.Publisher{}, request, 1_250_000_000)
-		}
-		return slices.IndexFunc(q.uploads, func(u *upload) bool { return !u.isAdmitted })
+// countAdmitted reports stripeCount stripes, and returns how many of the queue's uploads are then admitted.
+func countAdmitted(q *queue, request *pb.AdmitUploadRequest, stripeCount, linkBytesPerSecond uint64) int {
+	for request.StripeId = 1; request.StripeId <= stripeCount; request.StripeId++ {
+		q.updateUpload(&pb.Publisher{}, request, linkBytesPerSecond)
 	}
-	require.Equal(t, maxSlowCount, countAdmitted(&pb.AdmitUploadRequest{State: waiting}, 100))
-	require.Equal(t, maxSlowCount, countAdmitted(&pb.AdmitUploadRequest{State: sending, BytesPerSecond: 1_000_000}, maxSlowCount))
-	require.Equal(t, 48, countAdmitted(&pb.AdmitUploadRequest{State: sending, BytesPerSecond: 12_000_000}, maxSlowCount))
+	return slices.IndexFunc(q.uploads, func(u *upload) bool { return !u.isAdmitted })
+}
+
+func TestOnlyMeasuredRatesRaiseTheBoundOnAFastLink(t *testing.T) {
+	const fastRate = 1_250_000_000
+	var q queue
+	require.Equal(t, maxSlowCount, countAdmitted(&q, &pb.AdmitUploadRequest{State: waiting}, 100, fastRate))
+	require.Equal(t, maxSlowCount, countAdmitted(&q, &pb.AdmitUploadRequest{State: sending, BytesPerSecond: 1_000_000}, maxSlowCount, fastRate))
+	require.Equal(t, 48, countAdmitted(&q, &pb.AdmitUploadRequest{State: sending, BytesPerSecond: 12_000_000}, maxSlowCount, fastRate))
+}
+
+func TestRatesBeyondTheDeclaredOneRaiseTheBound(t *testing.T) {
+	const declaredRate = 125_000_000
+	var q queue
+	count := countAdmitted(&q, &pb.AdmitUploadRequest{State: waiting}, 100, declaredRate)
+	require.Equal(t, count, countAdmitted(&q, &pb.AdmitUploadRequest{State: sending, BytesPerSecond: 17_000_000}, 7, declaredRate))
+	require.Equal(t, 56, countAdmitted(&q, &pb.AdmitUploadRequest{State: sending, BytesPerSecond: 100_000_000}, 7, declaredRate))
 }
 
 func TestSilentUploadsLoseTheirSlots(t *testing.T) {
