@@ -12,7 +12,7 @@ Independent testers (models) reported these.
 | With an agent of 6960906, a `protect` of a confirmed collection can exit 3 while another collection of that agent is suspended | Its collections share one epoch, which the refused background scan ends. Seen once under load; the test now repeats that one refusal for that agent |
 | `project add` proves its agent's epoch before that waits for its lock, so a second agent process that writes meanwhile has a wider window than on 6960906 | By reading. Earlier writes are detected |
 | On a link ten times slower than declared, 50 simultaneous protects reach 60% of its rate, and leaders change. 50 fetching processes at one site open 2,900 connections and fill its queue | [Run](decisions/upload-admission.md). Only uploads are admitted, and sessions start at the declared rate |
-| Twelve slow uploads, such as those of rate-limited jobs, make a site's other bulk protects wait for one of their stripes | By reading. The core cannot tell them from uploads on a congested link |
+| A protect waits for a whole stripe of others, without a bound on the time, while they use two thirds of the declared link. Compactions need no admission, and a core trusts the rates that agents report | [Decision](decisions/upload-admission.md). A rate-limited job's stripe takes about 45 s |
 | Skewed lookups had a p99 of 3.9 s in a core whose memory a control group limited | [Run once](decisions/index-beyond-memory.md). Not seen without that limit, and not repeated with it |
 | Behind a link of 1 Mbit/s that is declared as 1,000, a fetch took 95 s against 76 s on 6960906. At 1 Gbit/s and 1% loss, one gets 240 Mbit/s | Run once each. Not fixed |
 | A fetch with symbolic links waits for other programs' writes on overlays, old Btrfs and ext4 without a journal | It needs `syncfs` there. This may explain two fetches of the fault campaign that blocked for 160 s |

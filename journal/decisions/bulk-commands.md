@@ -86,6 +86,18 @@ Random faults on those narrow links found another collapse, which 16 of 16 seeds
 each heartbeat until one is answered. That is 2 MB/s for each follower, and the answer waits behind the repetitions. A probe now carries no bulk entries, which
 costs a lagging follower one round trip. With that, 64 of 64 seeds converge.
 
+**Slow syncs and long round trips** kept a window of half a second from growing. It now has three times the leader's last sync and its round trip to a majority.
+The protocol simulation has 104 commands from 13 sites:
+
+| Window | Syncs of 0.7 s | Of 1.5 s | Round trips of 0.6 s | At 4 MB/s: a small command, on average |
+|---|--:|--:|--:|--:|
+| No admission | 1.2 s | 2.0 s | 2.5 s | 17.8 s |
+| Half a second | 9.8 s | 20.2 s | 11.9 s | 0.7 s |
+| Twice the latency of a bulk command without a backlog | 4.6 s | 7.8 s | 4.0 s | 1.5 s |
+| Three times a sync and a round trip: **chosen** | 3.8 s | 7.8 s | 3.4 s | 0.7 s |
+
+The third includes the transmission, so it also grows on a slow link. The chosen one misses followers whose disks are slower than the leader's.
+
 ## Compaction
 
 A plan of 8,192 small files is about 15 round trips for 2 MB. `compact` now runs eight at a time, and the core's lookups of blobs use

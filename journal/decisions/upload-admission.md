@@ -36,3 +36,10 @@ exceed this link.
 
 A lower bound gains little, and lets fewer slow jobs block a site. Leaders changed in each of these runs. One such job alone sends 15 MB instead of 13, so the start of
 a session at the declared rate is a suspect. Three jobs at each of 14 sites, on 30 of 1,000 declared Mbit/s, took 32 s with and without admission.
+
+**Uploads that are slow for local reasons** first counted like those on a congested link. Twelve jobs with `--limit-mbit 1` then delayed a protect of 3 MiB by 43 s of virtual time on an idle
+link, and reads that hang would have blocked it without a bound. An agent now reports whether its streams wait for the encoder or the limiter, and such an upload counts only with its rate.
+That protect takes less than 3 s. They still count among the three that always run, since socket buffers hide congestion from a rate-limited job for many seconds.
+
+**A link that is faster than declared**, as one of 10 Gbit/s without a declaration, was limited to three large uploads. Measured rates beyond the declared one now raise the bound.
+Only the queue's unit test covers that. Uploads that together reach between two thirds and all of the declared rate do not discover the rest.
