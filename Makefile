@@ -106,7 +106,7 @@ chaos-scenarios: ## Run the fault campaign's scenarios: opposite commands on sta
 	done
 
 model: ## Run the whole-system test of docs/testing/model-test.md, such as: make model SEEDS=100-199
-	FEDSTORE_MODEL_SEEDS=$(SEEDS) go test -count=1 -timeout 0 -run 'Test(Seeded|Focused)Plans' ./test/system
+	FEDSTORE_MODEL_SEEDS=$(SEEDS) go test -count=1 -timeout 0 -run 'Test(Seeded|Focused|Unattended)Plans' ./test/system
 
 undone-fixes: ## Show which bugs of test/system/undone the whole-system test finds, or those named in BUGS
 	test/system/undone/run $(BUGS)

@@ -10,7 +10,7 @@ What the authors of version 4 know to be unbuilt or unmeasured. Missed targets s
 | Fetch | A gain for 100,000 small files on ext4. Fewer checks of capsules in a member's restore. Reuse of blocks in a mirror whose origin is offline | Power loss with symbolic links on Btrfs |
 | Stores | The 50th site's join in 30 s. A test on real nodes that moves groups between two stores | Hard disks. 3 TB on enforced links |
 | Index | A bound on the disk reads of all clients' lookups together. A learner that leaves a silent source in under 2 s | 900 million entries. A limited memory since lookups overlap across batches |
-| Archives | Totals that survive a restart. Model steps for `protect --detach`, `--dry-run` and `--update-project`, `job wait`, `agent list` and `archive --older-than` | The commands on an idle machine |
-| Sharing | A DOI for each tag, and landing pages without a sign-in. Validation of DataCite XML in CI. `project cite` in the model. Short pages for a guest's tag of mostly links | The console beside a core of 6960906 |
+| Archives | Totals that survive a restart | The commands on an idle machine |
+| Sharing | A DOI for each tag, and landing pages without a sign-in. Validation of DataCite XML in CI. Short pages for a guest's tag of mostly links | The console beside a core of 6960906 |
 | Whole-system model | The oracles and inputs that [its entry](decisions/whole-system-model.md) lists. Jobs of several collections, unstable files, and most forms of the console | |
 | Code | One mechanism for hung calls. The unary item calls. A full recording of log-v4, which has 1% of its probes | |

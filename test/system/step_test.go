@@ -137,7 +137,11 @@ func (w *world) runStep(next step) {
 			w.runOperation(recovery, chooseOne(w, "", next.Fault))
 		}
 	}
-	if first := actions[next.Action].build(w); first != nil {
+	build := actions[next.Action].build
+	if build == nil {
+		build = unattendedActions[next.Action]
+	}
+	if first := build(w); first != nil {
 		w.runOperation(first, next.Fault)
 	}
 }
