@@ -52,6 +52,10 @@ func newURLProbe(t *testing.T, client *http.Client, url string) accessProbe {
 	return newHTTPProbe(client, func() *http.Request { return request.Clone(t.Context()) })
 }
 
+func newGuestProbe(t *testing.T, guest guestLink) accessProbe {
+	return newURLProbe(t, guest.http, guest.URL+"/files/data/unsaved")
+}
+
 func startSecondGateway(t *testing.T, f *simtest.Federation) {
 	configPath := filepath.Join(t.TempDir(), "gateway.toml")
 	f.RunAsAdmin(t, readerSite, "site", "add-node", "gateway", "--name", "gateway2", "--config", configPath,
@@ -106,8 +110,7 @@ func openInterfaces(t *testing.T, f *simtest.Federation, root client.Target) map
 		"stores":  newFileProbe("saved", client.SourceDurable),
 	}
 	probes["approval"] = newApprovalProbe(t, f)
-	guest := createGuest(t, f, readerSite, "v1")
-	probes["guest"] = newURLProbe(t, guest.http, guest.URL+"/files/data/unsaved")
+	probes["guest"] = newGuestProbe(t, createGuest(t, f, readerSite, "v1"))
 	var endpoints [2]string
 	probes["s3"], probes["console"], probes["archive"], endpoints[0] = newGatewayProbes(t, f, root)
 	startSecondGateway(t, f)

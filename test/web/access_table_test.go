@@ -1,7 +1,9 @@
 package web
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -27,6 +29,7 @@ const accessTable = `
 	revoke             denied denied denied denied denied  denied  denied denied    denied kept    kept     denied
 	group-remove       denied denied denied denied denied  denied  denied denied    denied kept    kept     denied
 	group-delete       denied denied denied denied denied  denied  denied denied    denied kept    kept     denied
+	membership-expiry  denied denied denied denied denied  denied  denied denied    denied kept    kept     denied
 	revoke-group       denied denied denied denied denied  denied  denied denied    denied kept    kept     denied
 	demote             kept   kept   kept   kept   kept    kept    kept   kept      denied kept    kept     denied
 	revoke-collection  denied denied denied denied denied  denied  denied denied    kept   kept    kept     kept
@@ -40,6 +43,7 @@ const accessTable = `
 	expel              denied fails  fails  fails  fails   fails   fails  fails     denied fails   denied   fails
 	replace-authority  denied fails  fails  fails  fails   fails   fails  fails     denied fails   denied   fails
 	guest-revoke       kept   kept   kept   kept   kept    kept    kept   kept      kept   kept    kept     denied
+	guest-expiry       kept   kept   kept   kept   kept    kept    kept   kept      kept   kept    kept     denied
 	guest-forbid       kept   kept   kept   kept   kept    kept    kept   kept      kept   kept    kept     denied
 	site-forbid        kept   kept   kept   kept   kept    kept    kept   kept      kept   kept    kept     denied
 	tag-delete         kept   kept   kept   kept   kept    kept    kept   kept      kept   kept    kept     denied`
@@ -47,8 +51,11 @@ const accessTable = `
 // unservedTimeout is how long a probe that may time out is given to succeed.
 const unservedTimeout = 3 * time.Second
 
+// accessLifetime is that of an expiring guest or membership. The probes must succeed once within it.
+const accessLifetime = 30 * time.Second
+
 type accessChange struct {
-	// needsReaderSite is set for a command of the reader's site, which cannot run while that is cut off.
+	// needsReaderSite is set for a command of the reader's site, which cannot run while that is cut off, and for an expiry.
 	needsReaderSite bool
 	// prepareChange returns the function that ends the access.
 	prepareChange func(t *testing.T, f *simtest.Federation) (endAccess func())
@@ -76,15 +83,41 @@ func newApprovals(t *testing.T, f *simtest.Federation, arguments ...string) func
 // newGroupChange first replaces the reader's grant with one through a group.
 func newGroupChange(arguments ...string) accessChange {
 	return accessChange{false, func(t *testing.T, f *simtest.Federation) func() {
-		f.RunAsUser(t, ownerSite, "group", "create", "lab")
-		f.RunAsUser(t, ownerSite, "group", "add", "lab", sim.GetUser(readerSite))
-		f.RunAsUser(t, ownerSite, "grant", "study", "group:lab", "--role", "manager")
-		f.RequireExit(t, 3, f.GetUserProfile(ownerSite), "revoke", "study", sim.GetUser(readerSite))
+		grantThroughGroup(t, f)
 		return func() { f.RunAsUser(t, ownerSite, arguments...) }
 	}}
 }
 
+func grantThroughGroup(t *testing.T, f *simtest.Federation) {
+	f.RunAsUser(t, ownerSite, "group", "create", "lab")
+	f.RunAsUser(t, ownerSite, "group", "add", "lab", sim.GetUser(readerSite))
+	f.RunAsUser(t, ownerSite, "grant", "study", "group:lab", "--role", "manager")
+	f.RequireExit(t, 3, f.GetUserProfile(ownerSite), "revoke", "study", sim.GetUser(readerSite))
+}
+
+// newExpiryWait returns a function that waits until an accessLifetime that has just begun is over.
+func newExpiryWait(*testing.T, *simtest.Federation) func() {
+	expiry := time.Now().Add(accessLifetime + time.Second) // A guest's expiry is rounded up.
+	return func() { time.Sleep(time.Until(expiry)) }
+}
+
 var accessChanges = map[string]accessChange{
+	"guest-expiry": {true, newExpiryWait},
+	"membership-expiry": {true, func(t *testing.T, f *simtest.Federation) func() {
+		grantThroughGroup(t, f)
+		f.RunAsUser(t, ownerSite, "group", "add", "lab", sim.GetUser(readerSite), "--expires", accessLifetime.String())
+		waitForExpiry := newExpiryWait(t, f)
+		return func() {
+			waitForExpiry()
+			// docs/promises.md ends the access once the expiry is logged.
+			simtest.WaitUntil(t, func() error {
+				if group := f.RunAsUser(t, ownerSite, "group", "show", "lab").Stdout; bytes.Contains(group, []byte(sim.GetUser(readerSite))) {
+					return fmt.Errorf("the group still has the reader: %s", group)
+				}
+				return nil
+			})
+		}
+	}},
 	"group-remove":      newGroupChange("group", "remove", "lab", sim.GetUser(readerSite)),
 	"group-delete":      newGroupChange("group", "delete", "lab"),
 	"revoke-group":      newGroupChange("revoke", "study", "group:lab"),
@@ -211,6 +244,9 @@ func TestEveryEndOfAccessHoldsAtEveryInterface(t *testing.T) {
 			}
 			probes, change := openInterfaces(t, f, root), accessChanges[row[0]]
 			require.ElementsMatch(t, columns, slices.Collect(maps.Keys(probes)))
+			if row[0] == "guest-expiry" {
+				probes["guest"] = newGuestProbe(t, createExpiringGuest(t, f, readerSite, "v1", accessLifetime))
+			}
 			endAccess := change.prepareChange(t, f)
 			checkCells(t, "before", probes, before)
 			backupPath := filepath.Join(t.TempDir(), "backup")
@@ -234,7 +270,7 @@ func TestEveryEndOfAccessHoldsAtEveryInterface(t *testing.T) {
 			checkCells(t, "restarted", probes, after)
 
 			restoreBackup(t, f, backupPath)
-			if !slices.Contains([]string{"revoke", "demote", "transfer", "group-remove", "group-delete", "revoke-group"}, row[0]) {
+			if !slices.Contains([]string{"revoke", "demote", "transfer", "group-remove", "group-delete", "membership-expiry", "revoke-group"}, row[0]) {
 				repeatGrant(t, f)
 			}
 			after["approval"] = "denied" // A restore ends every pending approval.

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,7 +27,11 @@ type guestLink struct {
 }
 
 func createGuest(t *testing.T, f *simtest.Federation, site, tag string) guestLink {
-	link := simtest.DecodeLines[guestLink](t, f.RunAsUser(t, site, "guest", "create", "study", "--tag", tag, "--expires", "1d", "--json"))[0]
+	return createExpiringGuest(t, f, site, tag, 24*time.Hour)
+}
+
+func createExpiringGuest(t *testing.T, f *simtest.Federation, site, tag string, lifetime time.Duration) guestLink {
+	link := simtest.DecodeLines[guestLink](t, f.RunAsUser(t, site, "guest", "create", "study", "--tag", tag, "--expires", lifetime.String(), "--json"))[0]
 	link.http = newHTTPClient(t, link.CAFile)
 	return link
 }
