@@ -243,7 +243,8 @@ func (r *archiveRun) inspectOriginals(ctx context.Context) error {
 		reportWarning = func(FileFailure) {}
 	}
 	isExcluded := map[uint64]bool{} // The agent may scan more than once.
-	return r.client.inspectPath(ctx, r.collection, r.target.Path, r.modifiedBeforeNanos, func() {},
+	request := &pb.InspectRequest{Path: []byte(r.target.Path), ModifiedBeforeNs: r.modifiedBeforeNanos}
+	return r.client.inspectPath(ctx, r.collection, request, func() {},
 		func(progress *pb.InspectProgress) {
 			for _, failure := range progress.Failures {
 				r.addFailure(FileFailure{Path: string(failure.Path), Err: errcode.FromFailure(failure.Failure)})

@@ -2,17 +2,19 @@ package client
 
 import (
 	"context"
+	"strings"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/symlink"
 )
 
 // inspectPath has the agent of collection scan path, and passes its findings to visit. beginAttempt precedes each scan.
 func (c *Client) inspectPath(
-	ctx context.Context, collection *pb.Collection, path string, modifiedBeforeNanos *int64, beginAttempt func(),
-	visit func(*pb.InspectProgress),
+	ctx context.Context, collection *pb.Collection, request *pb.InspectRequest, beginAttempt func(), visit func(*pb.InspectProgress),
 ) (err error) {
-	request := &pb.InspectRequest{Collection: collection.Name, Path: []byte(path), ModifiedBeforeNs: modifiedBeforeNanos}
+	request.Collection = collection.Name
 	if request.CallerRoot, err = c.getCallerRoot(collection); err != nil {
 		return err
 	}
@@ -36,9 +38,9 @@ func (c *Client) inspectPath(
 	return err
 }
 
-// PlanProtect passes the files and symbolic links of target that have no durable copy to visit, and counts them in
-// FileCount and TotalBytes. For a collection it scans target first, which updates the index. It saves nothing. Of
-// options it uses only ReportFailure.
+// PlanProtect passes the files and symbolic links that a protect of target would save to visit, and counts them in
+// FileCount and TotalBytes: those of target that have no durable copy, and then those to which its links lead. For a
+// collection it scans them first, which updates the index. It saves nothing. Of options it uses only ReportFailure.
 func (c *Client) PlanProtect(ctx context.Context, target Target, options ProtectOptions, visit func(Entry) error) (result ProtectResult, _ error) {
 	if err := target.validateFields(); err != nil {
 		return result, err
@@ -48,10 +50,14 @@ func (c *Client) PlanProtect(ctx context.Context, target Target, options Protect
 		return result, err
 	}
 	reportFailure := deduplicateFailures(options.ReportFailure)
-	failures := &failureSummary{report: reportFailure}
+	failures, linkTargets := &failureSummary{report: reportFailure}, symlink.NeededPaths{}
 	if info.GetProject() == nil && len(info.GetCollections()) == 1 {
-		beginAttempt := func() { failures = &failureSummary{report: reportFailure} }
-		err := c.inspectPath(ctx, info.Collections[0], target.Path, nil, beginAttempt, func(progress *pb.InspectProgress) {
+		beginAttempt := func() { failures, linkTargets = &failureSummary{report: reportFailure}, symlink.NeededPaths{} }
+		request := &pb.InspectRequest{Path: []byte(target.Path), FollowsLinks: target.Path != ""}
+		err := c.inspectPath(ctx, info.Collections[0], request, beginAttempt, func(progress *pb.InspectProgress) {
+			for _, path := range progress.LinkTargets {
+				linkTargets[string(path)] = true
+			}
 			for _, failure := range progress.Failures {
 				// A protect only warns of what the index leaves out on purpose.
 				if !progress.IsOmission {
@@ -63,14 +69,34 @@ func (c *Client) PlanProtect(ctx context.Context, target Target, options Protect
 			return result, err
 		}
 	}
-	for entry, err := range c.List(ctx, target, ListOptions{Recursive: true, Linearizable: true}) {
-		if err == nil && entry.Type != TypeDirectory && !entry.Durable && !entry.Withdrawn {
-			result.FileCount, result.TotalBytes = result.FileCount+1, result.TotalBytes+entry.Size
-			err = visit(entry)
+	addUnsavedEntries := func(listed Target, isSelected func(Entry) bool) error {
+		for entry, err := range c.List(ctx, listed, ListOptions{Recursive: true, Linearizable: true}) {
+			if err == nil && isSelected(entry) && entry.Type != TypeDirectory && !entry.Durable && !entry.Withdrawn {
+				result.FileCount, result.TotalBytes = result.FileCount+1, result.TotalBytes+entry.Size
+				err = visit(entry)
+			}
+			if err != nil {
+				return err
+			}
 		}
-		if err != nil {
-			return result, err
-		}
+		return nil
+	}
+	hasLink, root := false, Target{Name: target.Name}
+	err = addUnsavedEntries(target, func(entry Entry) bool {
+		hasLink = hasLink || entry.Type == TypeSymlink
+		return true
+	})
+	if err == nil && hasLink && info.GetProject() != nil && getCollectionPath(target.Path) != "" {
+		root.Path, _ = names.SplitProjectPath([]byte(target.Path))
+		linkTargets, err = c.findPinnedTargets(ctx, target, root)
+	}
+	if err == nil && len(linkTargets) > 0 {
+		err = addUnsavedEntries(root, func(entry Entry) bool {
+			return !names.IsWithin([]byte(entry.Path), []byte(target.Path)) && linkTargets.HasPath(strings.TrimPrefix(entry.Path, root.Path+"/"))
+		})
+	}
+	if err != nil {
+		return result, err
 	}
 	result.FailedCount = failures.count
 	return result, failures.getError(nil)

@@ -25,9 +25,59 @@ const maxLinkReadCount = 32
 type pinnedTree struct {
 	// resolveAtCore is Catalog.ResolveLinkChain, which knows where the collection's root is.
 	resolveAtCore func([]*pb.PinnedLink) (*pb.ResolvedLink, error)
+	readTarget    func(link Entry) (*pb.LinkTarget, error)
 	// targetReaders is by the path of a link.
 	targetReaders map[string]func() (*pb.LinkTarget, error)
 	directories   map[string]bool
+}
+
+// newPinnedTree returns an empty tree. A failed read calls cancel, which must end ctx.
+func (c *Client) newPinnedTree(ctx context.Context, cancel context.CancelCauseFunc, project, collection string) pinnedTree {
+	resolveAtCore := func(links []*pb.PinnedLink) (*pb.ResolvedLink, error) {
+		callCtx, cancelCall := context.WithTimeout(ctx, c.options.Timeout)
+		defer cancelCall()
+		request := &pb.ResolveLinkChainRequest{Project: project, Collection: collection, Links: links}
+		resolved, err := c.catalog.ResolveLinkChain(callCtx, request)
+		if err != nil && errcode.Get(err) != errcode.Conflict {
+			cancel(err)
+		}
+		return resolved, cmp.Or(context.Cause(ctx), err)
+	}
+	readTarget := func(link Entry) (*pb.LinkTarget, error) {
+		if link.linkTarget != nil || link.Withdrawn || !link.Durable {
+			return link.linkTarget, nil // A link without a copy fails by itself.
+		}
+		// The index has no targets before federation version 4.
+		text, err := c.engine.ReadCurrentLinkText(ctx, project, []byte(link.Path))
+		if err != nil {
+			cancel(err)
+		}
+		return newUntranslatedTarget(text), context.Cause(ctx)
+	}
+	return pinnedTree{resolveAtCore, readTarget, map[string]func() (*pb.LinkTarget, error){}, map[string]bool{}}
+}
+
+// addEntry takes an entry of a listing with ListOptions.includesLinkTargets.
+func (t pinnedTree) addEntry(entry Entry) {
+	itemPath := getCollectionPath(entry.Path)
+	t.addDirectories(itemPath, entry.Type == TypeDirectory)
+	if entry.Type == TypeSymlink {
+		t.targetReaders[itemPath] = sync.OnceValues(func() (*pb.LinkTarget, error) { return t.readTarget(entry) })
+	}
+}
+
+// findPinnedTargets returns the paths that target needs from collection, which is the directory of its project that has it.
+func (c *Client) findPinnedTargets(ctx context.Context, target, collection Target) (symlink.NeededPaths, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	tree := c.newPinnedTree(ctx, cancel, target.Name, collection.Path)
+	for entry, err := range c.List(ctx, collection, ListOptions{Recursive: true, Linearizable: true, includesLinkTargets: true}) {
+		if err != nil {
+			return nil, err
+		}
+		tree.addEntry(entry)
+	}
+	return tree.findNeededPaths(getCollectionPath(target.Path))
 }
 
 // checkForeignTargets fails the files of collection outside the target to which its links lead. It resolves links only
@@ -35,34 +85,10 @@ type pinnedTree struct {
 func (r *protectRun) checkForeignTargets(ctx context.Context, collection string, refusal error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	resolveAtCore := func(links []*pb.PinnedLink) (*pb.ResolvedLink, error) {
-		callCtx, cancelCall := context.WithTimeout(ctx, r.client.options.Timeout)
-		defer cancelCall()
-		request := &pb.ResolveLinkChainRequest{Project: r.target.Name, Collection: collection, Links: links}
-		resolved, err := r.client.catalog.ResolveLinkChain(callCtx, request)
-		if err != nil && errcode.Get(err) != errcode.Conflict {
-			cancel(err)
-		}
-		return resolved, cmp.Or(context.Cause(ctx), err)
-	}
-	tree := pinnedTree{resolveAtCore, map[string]func() (*pb.LinkTarget, error){}, map[string]bool{}}
+	tree := r.client.newPinnedTree(ctx, cancel, r.target.Name, collection)
 	var failures []FileFailure
 	err := r.scanForeignFiles(ctx, collection, refusal, func(entry Entry, failure error) {
-		itemPath := getCollectionPath(entry.Path)
-		tree.addDirectories(itemPath, entry.Type == TypeDirectory)
-		if entry.Type == TypeSymlink {
-			tree.targetReaders[itemPath] = sync.OnceValues(func() (*pb.LinkTarget, error) {
-				if entry.linkTarget != nil || entry.Withdrawn || !entry.Durable {
-					return entry.linkTarget, nil // A link without a copy fails by itself.
-				}
-				// The index has no targets before federation version 4.
-				text, err := r.client.engine.ReadCurrentLinkText(ctx, r.target.Name, []byte(entry.Path))
-				if err != nil {
-					cancel(err)
-				}
-				return newUntranslatedTarget(text), context.Cause(ctx)
-			})
-		}
+		tree.addEntry(entry)
 		if failure != nil && !names.IsWithin([]byte(entry.Path), []byte(r.target.Path)) {
 			failures = append(failures, FileFailure{Path: entry.Path, Err: failure})
 		}

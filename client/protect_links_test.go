@@ -23,7 +23,7 @@ func TestPinnedTreeFindsWhatLinksNeed(t *testing.T) {
 				"data/outside": {UnresolvedReason: "its target is outside the collection"},
 			}[string(links[0].Path)], nil
 		}
-		tree := pinnedTree{resolveAtCore, map[string]func() (*pb.LinkTarget, error){}, map[string]bool{"o": true}}
+		tree := pinnedTree{resolveAtCore, nil, map[string]func() (*pb.LinkTarget, error){}, map[string]bool{"o": true}}
 		for link, text := range map[string]string{
 			"data/chain": "../current/../shared", "current": "runs/first", "runs/first/unused": "../../o/unused",
 			"data/directory": "../tree/", "tree/link": "../o/nested", "data/loop": "loop", "data/dangling": "../absent/../o/unused",

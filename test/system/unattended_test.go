@@ -90,7 +90,7 @@ func (w *world) listDurableVersions() (versions []string) {
 	return slices.Sorted(slices.Values(versions))
 }
 
-// buildProtectDryRun changes no fact and no copy, and lists exactly the files without a durable copy.
+// buildProtectDryRun changes no fact and no copy, and lists exactly the files and link targets without a durable copy.
 func buildProtectDryRun(w *world) *operation {
 	collection, subtree := w.chooseCollection(), chooseOne(w, "", "", "a", "b")
 	w.editTree(collection)
@@ -105,13 +105,13 @@ func buildProtectDryRun(w *world) *operation {
 		}
 		versions, files := w.listDurableVersions(), w.getIndexedTree(w.state, collection)
 		w.requireThat(slices.Equal(versions, earlierVersions), "the durable copies are %v after a dry run, expected %v", versions, earlierVersions)
-		expected := slices.DeleteFunc(listLeaves(subtree), func(leaf string) bool {
+		expected := slices.DeleteFunc(slices.Concat(listLeaves(subtree), files.findClosure(listLeaves(subtree))), func(leaf string) bool {
 			return files[leaf] == "" || w.copies[fileVersion{collection, leaf, files[leaf]}].Durable
 		})
-		slices.Sort(expected)
+		expected = slices.Compact(slices.Sorted(slices.Values(expected)))
 		result, err := w.RunCommand(w.t.Context(), o.profile, o.arguments...)
 		listing, _, _ := strings.Cut(string(result.Stdout), "Would save")
-		w.requireThat(err == nil && slices.Equal(strings.Fields(listing), expected), "the dry run prints %q (%v), expected %q", result.Stdout, err, expected)
+		w.requireThat(err == nil && slices.Equal(slices.Sorted(strings.FieldsSeq(listing)), expected), "the dry run prints %q (%v), expected %q", result.Stdout, err, expected)
 	}
 	return o
 }

@@ -417,8 +417,10 @@ type InspectRequest struct {
 	CallerRoot *DirectoryIdentity `protobuf:"bytes,3,opt,name=caller_root,json=callerRoot,proto3" json:"caller_root,omitempty"`
 	// If set, no file with this or a later mtime is named.
 	ModifiedBeforeNs *int64 `protobuf:"varint,4,opt,name=modified_before_ns,json=modifiedBeforeNs,proto3,oneof" json:"modified_before_ns,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in ScanRequest.
+	FollowsLinks  bool `protobuf:"varint,5,opt,name=follows_links,json=followsLinks,proto3" json:"follows_links,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectRequest) Reset() {
@@ -479,6 +481,13 @@ func (x *InspectRequest) GetModifiedBeforeNs() int64 {
 	return 0
 }
 
+func (x *InspectRequest) GetFollowsLinks() bool {
+	if x != nil {
+		return x.FollowsLinks
+	}
+	return false
+}
+
 // InspectProgress has what is new since the last message.
 type InspectProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -492,7 +501,9 @@ type InspectProgress struct {
 	ExcludedPaths [][]byte  `protobuf:"bytes,4,rep,name=excluded_paths,json=excludedPaths,proto3" json:"excluded_paths,omitempty"`
 	Position      *Position `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
 	// The failures are entries that every scan leaves out in whole or in part, such as credentials.
-	IsOmission    bool `protobuf:"varint,6,opt,name=is_omission,json=isOmission,proto3" json:"is_omission,omitempty"`
+	IsOmission bool `protobuf:"varint,6,opt,name=is_omission,json=isOmission,proto3" json:"is_omission,omitempty"`
+	// For follows_links: scanned files and subtrees outside the request's path.
+	LinkTargets   [][]byte `protobuf:"bytes,7,rep,name=link_targets,json=linkTargets,proto3" json:"link_targets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -569,6 +580,13 @@ func (x *InspectProgress) GetIsOmission() bool {
 	return false
 }
 
+func (x *InspectProgress) GetLinkTargets() [][]byte {
+	if x != nil {
+		return x.LinkTargets
+	}
+	return nil
+}
+
 var File_fedstore_v1_archive_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_archive_proto_rawDesc = "" +
@@ -608,7 +626,7 @@ const file_fedstore_v1_archive_proto_rawDesc = "" +
 	"\x04path\x18\x02 \x01(\fR\x04path\"8\n" +
 	"\x15ArchivedPathsProgress\x12\x1f\n" +
 	"\vis_archived\x18\x01 \x01(\bR\n" +
-	"isArchived\"\xcf\x01\n" +
+	"isArchived\"\xf4\x01\n" +
 	"\x0eInspectRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -616,8 +634,9 @@ const file_fedstore_v1_archive_proto_rawDesc = "" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12?\n" +
 	"\vcaller_root\x18\x03 \x01(\v2\x1e.fedstore.v1.DirectoryIdentityR\n" +
 	"callerRoot\x121\n" +
-	"\x12modified_before_ns\x18\x04 \x01(\x03H\x00R\x10modifiedBeforeNs\x88\x01\x01B\x15\n" +
-	"\x13_modified_before_ns\"\x97\x02\n" +
+	"\x12modified_before_ns\x18\x04 \x01(\x03H\x00R\x10modifiedBeforeNs\x88\x01\x01\x12#\n" +
+	"\rfollows_links\x18\x05 \x01(\bR\ffollowsLinksB\x15\n" +
+	"\x13_modified_before_ns\"\xba\x02\n" +
 	"\x0fInspectProgress\x12\x1d\n" +
 	"\n" +
 	"work_count\x18\x01 \x01(\x04R\tworkCount\x124\n" +
@@ -626,7 +645,8 @@ const file_fedstore_v1_archive_proto_rawDesc = "" +
 	"\x0eexcluded_paths\x18\x04 \x03(\fR\rexcludedPaths\x121\n" +
 	"\bposition\x18\x05 \x01(\v2\x15.fedstore.v1.PositionR\bposition\x12\x1f\n" +
 	"\vis_omission\x18\x06 \x01(\bR\n" +
-	"isOmission2\xab\x03\n" +
+	"isOmission\x12!\n" +
+	"\flink_targets\x18\a \x03(\fR\vlinkTargets2\xab\x03\n" +
 	"\bArchives\x12J\n" +
 	"\vHoldArchive\x12\x1b.fedstore.v1.ArchiveRequest\x1a\x1c.fedstore.v1.ArchiveProgress0\x01\x12K\n" +
 	"\fCheckArchive\x12\x1b.fedstore.v1.ArchiveRequest\x1a\x1c.fedstore.v1.ArchiveProgress0\x01\x12X\n" +

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/indexer"
+	"github.com/fedstore/fedstore/internal/server/agent/linktree"
 	"github.com/fedstore/fedstore/internal/server/agent/originals"
 )
 
@@ -51,7 +53,11 @@ func (a *agent) InspectPath(request *pb.InspectRequest, stream pb.Agent_InspectP
 			i.reportFailure(path, errcode.New(errcode.Corrupt, "it is being written"))
 			a.indexer.QueueChange(u.Name, path, 0)
 		}
-		position, err = u.UpdateIndex(ctx, update)
+		if position, err = u.UpdateIndex(ctx, update); err != nil || !request.FollowsLinks {
+			return err
+		}
+		targetPosition, err := linktree.ScanLinkTargets(ctx, u, update, i.reportLinkTargets, func(string, error) {})
+		position = cmp.Or(targetPosition, position)
 		return err
 	})
 	if err != nil {
@@ -77,6 +83,13 @@ func (i *inspection) sendProgress(progress *pb.InspectProgress) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	_ = i.stream.Send(progress) // A broken stream cancels the scan.
+}
+
+func (i *inspection) reportLinkTargets(paths, _ []string) error {
+	for _, path := range paths {
+		i.sendProgress(&pb.InspectProgress{LinkTargets: [][]byte{[]byte(path)}})
+	}
+	return nil
 }
 
 // isSelected is false for a file that is too new.
