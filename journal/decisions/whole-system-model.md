@@ -3,8 +3,8 @@
 **Problem.** Only 2 of 610 recorded bugs were found by the campaign or a simulation. Neither runs `core restore`, links
 or `transfer`, and real processes spend most of a fault test waiting for timeouts.
 
-**Result.** [The test](../../docs/testing/model-test.md) finds **4 of 10** undone fixes that its authors had seen, and **0 of 10** fresh
-ones. The target was 7.
+**Result.** [The test](../../docs/testing/model-test.md) finds **2 of 10** undone fixes of [a fresh draw](#general-oracles-and-a-third-draw), and
+9 of the 20 that its authors had seen. The target of 7 fresh ones is missed.
 
 ## Decisions
 
@@ -71,7 +71,7 @@ Focused plans keep to one area, start new names every few steps, and enumerate t
 200 steps on project links takes 40 s of CPU time, where a general one of 60 takes 50 to 80 s. The oracles now also compare
 concurrent commands across facts, follow regions through chains and directories, and require more commands to succeed.
 
-`make undone-fixes` runs the patches in `test/system/undone`. The budget is eight plans of the bug's area, about 5 minutes of CPU
+`make undone-fixes` runs patches that undo fixes. The budget is eight plans of the bug's area, about 5 minutes of CPU
 time. The machine was overloaded, and the runs were stopped early; the table has the plans that had ended. The patches were not checked
 against their bugs' own tests.
 
@@ -101,13 +101,55 @@ at cd3c7bc3 with Python's `random.Random(20270110)`. Its first bug was bug 2 abo
 | `audit_omits_reads_after_restore` | Missed | 6 | A model of `audit` |
 
 The last column comes from reading. Most misses lack an input or an oracle, so more steps would not find them: the wrong guess was
-that rare coincidences were the main obstacle. Two defects of the model were seen after the draw, and are still there:
+that rare coincidences were the main obstacle.
 
-- It observes only the copies that `ls` calls durable, which one that `unprotect` has released is not. So "expire releases" does not wait for those.
-- `project-links` seed 4 raises a false alarm: an update drops a deleted file that was added both by name and with its directory.
+## General oracles, and a third draw
+
+The model had not seen the copies that `unprotect` released, and raised a false alarm for a file that was added both by name and
+with its directory. Both are fixed. The other additions came from the column "It needs" and from the manual:
+
+| Area | Oracles | Inputs |
+|---|---|---|
+| Restores | Refusals, which credentials work, cancelled releases, suspended changes, `restore status`, `audit`, unique snapshot IDs | Reset replicas as sources, 0 to 2 survivors, destroyed replicas, an absent site, a stale core, joins and other procedures since the backup, undone restores |
+| Links | The files that a partly failed protect saves, a reason for each narrower region, mirrors, `project list`, unresolved links | A link that becomes a directory, links and duplicates across regions, a project's path, a lost stat cache |
+| Copies | A retention period before each deletion, no copy without a reference, held copies, each snapshot's listing | Unstable files, reverted files, jobs of several collections, a project's retention |
+| Order | The last snapshot has the later scan | 13 more commands, and the same command again after an edit |
+
+The plans of CI took 543 s of CPU time against 556 s before, side by side on a loaded machine, in one run. That needed other seeds: with the earlier
+ones it was about a quarter more. The general plans still have 165 steps. Idle nodes cost most of the time, so the savings are shorter waits.
+
+The model was final before the draw, which continues the second shuffle at its 17th entry; the earlier ones had been read. None was skipped. Each patch
+in `test/system/undone/fresh` makes its bug's own test fail. Each miss ran all eight plans, which take 6 to 10 minutes of CPU time.
+
+| Entry | Bug | Result | It needs, by reading |
+|--:|---|---|---|
+| 17 | `second_restore_transfers_unshared_files` | Missed | A lost project that is created again with fewer files and transferred, and a second restore |
+| 18 | `link_through_alias_narrows_whole_directory` | **`region-links` seed 1**: a region without a reason | |
+| 19 | `restore_takes_away_site_for_current` | Missed | A stale replica as the only source, while the other cores are stopped and not reset |
+| 20 | `restore_readmits_departed_site` | Missed | A site that stays away after its leave, and restores |
+| 21 | `delayed_transfer_does_not_fence_later_unprotect` | Missed | Two commands that are both stalled, in different groups |
+| 22 | `undone_resharing_stops_key_holders` | Missed | A restore by only some sites, which then reshare the key |
+| 23 | `lost_collection_blocks_repair` | Missed | A collection that follows the backup, and groups from different times |
+| 24 | `restore_discards_later_replica` | **`restore` seed 6**: a revoked guest returns | |
+| 25 | `membership_command_applied_twice` | Missed | `user add` under a fault, and a check of its token |
+| 26 | `restore_republishes_later_collection` | Missed | A collection that follows the backup |
+
+Both finds are due to additions. The wrong guess was that oracles were now the obstacle: seven of the eight misses need a state or a fault that no plan
+produces, and the eighth a sequence of five steps. Additions that are taken from the last misses mostly find those misses.
+
+| Seen bugs | Result |
+|---|---|
+| First draw | 1, 4, 6 and 9 are found. 3 was found before and is now missed, in a longer list of `order` steps. 2, 7 and 10 were not run, since their inputs are still absent |
+| Second draw | Those of the later tag, the guest, the snapshot ID, the readmitted core and the audit are found |
+
+The nine that are found stay in `test/system/undone/seen`, and the other patches are deleted. These were not checked against their bugs' own tests, so a
+miss may be a weak patch. Four misses ran only five plans, because `project-links` seed 3 raises a false alarm: an update also mirrors a directory that is a
+link's target, which the model does not expect with `--links keep`.
 
 ## Found in the product
 
+- After a mistaken restore was undone, [an agent kept its refusal](../bugs/restore/undone_restore_keeps_refused_registration.md), and
+  [a readmitted site's restore elected no leader](../bugs/restore/restore_at_readmitted_site_never_leads.md). Both are fixed.
 - Repair found no target although one was legal. Seed 28 left `site leave` waiting in 4 of 9 runs. After a restore, a pending
   narrowing excluded the only free partner. The planner listed only that partner, since it prefers any to the owner's site, and the
   scheduler then dropped it. The planner now gets the exclusion (`TestRepairUsesTheOwnersSiteIfARestoredRuleExcludesEveryFreePartner`).
