@@ -116,7 +116,7 @@ with its directory. Both are fixed. The other additions came from the column "It
 | Order | The last snapshot has the later scan | 13 more commands, and the same command again after an edit |
 
 The plans of CI took 543 s of CPU time against 556 s before, side by side on a loaded machine, in one run. That needed other seeds: with the earlier
-ones it was about a quarter more. The general plans still have 165 steps. Idle nodes cost most of the time, so the savings are shorter waits.
+ones, runs at other times took about a quarter more. The general plans still have 165 steps. Idle nodes cost most of the time, so the savings are shorter waits.
 
 The model was final before the draw, which continues the second shuffle at its 17th entry; the earlier ones had been read. None was skipped. Each patch
 in `test/system/undone/fresh` makes its bug's own test fail. Each miss ran all eight plans, which take 6 to 10 minutes of CPU time.
