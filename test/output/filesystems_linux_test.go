@@ -2,6 +2,7 @@ package output
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +16,9 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse/pathfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
 // Each function of this file skips its test if the user may not mount.
@@ -27,7 +31,12 @@ func mountFUSE(t *testing.T, fileSystem fuse.RawFileSystem) (mountPoint string) 
 	}
 	go server.Serve()
 	require.NoError(t, server.WaitMount())
-	t.Cleanup(func() { require.NoError(t, server.Unmount()) })
+	t.Cleanup(func() {
+		// A child of a parallel test has this process's open files until its exec, which keeps the mount busy.
+		ctx, cancel := context.WithTimeout(context.Background(), simtest.Timeout)
+		defer cancel()
+		require.NoError(t, sim.RetryUntilSuccess(ctx, server.Unmount))
+	})
 	return mountPoint
 }
 
