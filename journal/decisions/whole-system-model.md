@@ -143,8 +143,8 @@ produces, and the eighth a sequence of five steps. Additions that are taken from
 | Second draw | Those of the later tag, the guest, the snapshot ID, the readmitted core and the audit are found |
 
 The nine that are found stay in `test/system/undone/seen`, and the other patches are deleted. These were not checked against their bugs' own tests, so a
-miss may be a weak patch. Four misses ran only five plans, because `project-links` seed 3 raises a false alarm: an update also mirrors a directory that is a
-link's target, which the model does not expect with `--links keep`.
+miss may be a weak patch. Four misses ran only five plans, because `project-links` seed 3 raised a false alarm: an update also mirrors a directory that is a
+link's target, which the model did not expect with `--links keep`. That is fixed.
 
 ## Found in the product
 

@@ -354,7 +354,13 @@ func (w *world) newProjectUpdate(user, project, linkMode string) *operation {
 			}
 			mayRefuseTarget := linkMode == "content" && len(items.listLeavesWithRule("", ruleMirror, ruleName)) < len(leafPaths)
 			result = max(result, mayFailIf(w.forgetChangedType(items) || mayRefuseTarget || !s.isScanned(collection)))
-			var changed []string
+			var changed, mirroredTargets []string
+			for _, link := range linkPaths {
+				// An update also mirrors a directory that was added as a link's target.
+				if chain, targets := items.getTree().resolveLink(link); len(chain) > 0 && len(targets) > 1 {
+					mirroredTargets = append(mirroredTargets, targets...)
+				}
+			}
 			for _, leaf := range leafPaths {
 				switch item, rule := items.getValue(kindItem, leaf), items.getValue(kindRule, leaf); {
 				case rule == rulePinned || item == "" && strings.HasPrefix(rule, ruleRemoved):
@@ -369,7 +375,7 @@ func (w *world) newProjectUpdate(user, project, linkMode string) *operation {
 					if items.setValue(kindItem, leaf, files[leaf]); item != unknown {
 						changed = append(changed, leaf)
 					}
-				case item != "" || rule == unknown:
+				case item != "" || rule == unknown || slices.Contains(mirroredTargets, leaf):
 					items.setValue(kindItem, leaf, unknown)
 				}
 			}
