@@ -19,7 +19,6 @@ Independent testers (models) reported these.
 | On a disk, `protect` of 4 GiB at 10 Gbit/s took 8.5 to 9.4 s against 6.1 s on 6960906. On tmpfs it is now faster, and the restore 5 to 9% slower | The disk's rate varies, and the earlier difference is not explained |
 | A small protect with a retention, or with a site already down, can still wait 12 s when its leaders' site fails | By reading. Not fixed |
 | After a mistaken restore that lost a site's admission, its readmission, and a restore of the first history, that site stays unreachable | Run twice. Another `core reset` and start of its core ends that. Not fixed |
-| An update drops a deleted file that was added by name after its directory, although the latest addition should decide | Run. The model allows both results. Not fixed |
 | `audit PROJECT:PATH` omits the key reads that concern only a duplicate file which has left the project | Run. `audit COLLECTION:PATH` and `audit PROJECT` have them |
 | Once a stripe is deleted, `audit COLLECTION:PATH` omits the reads of its seed through a duplicate or a former name, if either path has lost its copy | Run. `audit COLLECTION` has them. [Listing them for every path](bugs/audit/compaction_hides_readers_of_a_duplicate.md) would name false readers |
 | `archive` and `compact` wait while the cores read the base of their incremental backup, which grows with the index: 0.5 to 0.8 s of CPU time for 512 MiB. `archive` waits for at most 10 minutes | Run, on an overloaded machine. Only a read of every byte finds a damaged base, and reusing an earlier read would let one count |

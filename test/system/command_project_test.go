@@ -369,7 +369,7 @@ func (w *world) newProjectUpdate(user, project, linkMode string) *operation {
 				case item == files[leaf]:
 				case rule == ruleName && files[leaf] == "":
 					if items.getValue(kindMayBeMirrored, leaf) != "" {
-						items.setValue(kindItem, leaf, unknown) // The manual does not say which of the two additions decides.
+						items.setValue(kindItem, leaf, unknown) // It is dropped if its directory was mirrored at its addition.
 					}
 				case rule == ruleMirror || rule == ruleName:
 					if items.setValue(kindItem, leaf, files[leaf]); item != unknown {
