@@ -115,8 +115,8 @@ with its directory. Both are fixed. The other additions came from the column "It
 | Copies | A retention period before each deletion, no copy without a reference, held copies, each snapshot's listing | Unstable files, reverted files, jobs of several collections, a project's retention |
 | Order | The last snapshot has the later scan | 13 more commands, and the same command again after an edit |
 
-The plans of CI took 543 s of CPU time against 556 s before, side by side on a loaded machine, in one run. That needed other seeds: with the earlier
-ones, runs at other times took about a quarter more. The general plans still have 165 steps. Idle nodes cost most of the time, so the savings are shorter waits.
+With cheaper seeds, the plans of CI took 543 s of CPU time against 556 s before, side by side on a loaded machine, in one run. CI keeps
+the earlier seeds, which took about a quarter more at other times, so that no seed is chosen by its result. Idle nodes cost most of the time, so the savings are shorter waits.
 
 The model was final before the draw, which continues the second shuffle at its 17th entry; the earlier ones had been read. None was skipped. Each patch
 in `test/system/undone/fresh` makes its bug's own test fail. Each miss ran all eight plans, which take 6 to 10 minutes of CPU time.

@@ -19,8 +19,6 @@ type focus struct {
 	episodeLength int
 	stepCount     int
 	faultPercent  int
-	// defaultSeeds replaces seed 1, if the plan of that is unusually long.
-	defaultSeeds string
 }
 
 const (
@@ -41,13 +39,13 @@ var focuses = map[string]focus{
 		"protect project without originals": 1, "unprotect": 1, "edit": 3, "project remove": 1, "restart the agent": 1,
 		"protect a project's path": 2, "protect in the other region": 1,
 	}},
-	"lifetime": {episodeLength: 20, stepCount: 80, faultPercent: 5, defaultSeeds: "2-2", weights: map[string]int{
+	"lifetime": {episodeLength: 20, stepCount: 80, faultPercent: 5, weights: map[string]int{
 		"protect": 8, "protect --retain-until": 1, "protect project": 5, "protect project without originals": 1, "unprotect": 6,
 		"unprotect --undo": 3, "snapshot prune": 5, "snapshot prune --undo": 1, "project add": 4, "project update": 3, "project remove": 2,
 		"project tag": 3, "project tag --delete": 2, "project freeze": 1, "archive": 1, "unprotect --archived": 1, "compact": 2, "expire releases": 2,
 		"protect a changing file": 1, "protect project --retain-until": 1, "protect a project's path": 1,
 	}},
-	restoreFocus: {stepCount: 1 + 3*len(restoreCycle), faultPercent: 10, defaultSeeds: "3-3", weights: map[string]int{
+	restoreFocus: {stepCount: 1 + 3*len(restoreCycle), faultPercent: 10, weights: map[string]int{
 		"stripe approve-release": 1, "protect": 3, "protect --region": 3, "protect in the other region": 2, "repeat a narrowing": 2, "protect project": 1,
 		"publish": 2, "unpublish": 1, "unprotect": 3, "snapshot prune": 2, "expire releases": 2, "compact": 2, "archive": 1, "unprotect --archived": 1,
 		"project create and add": 2, "project add": 1, "project update": 1, "project remove": 2, "project tag": 1, "project tag --delete": 1, "project freeze": 1,

@@ -24,7 +24,7 @@ const (
 )
 
 func getStepCount(t *testing.T) int {
-	stepCount, err := strconv.Atoi(cmp.Or(os.Getenv(stepCountVariable), "55"))
+	stepCount, err := strconv.Atoi(cmp.Or(os.Getenv(stepCountVariable), "60"))
 	require.NoError(t, err, stepCountVariable)
 	return stepCount
 }
@@ -43,16 +43,15 @@ func runSeeds(t *testing.T, defaultSeeds string, newPlan func(seed int) plan) {
 	}
 }
 
-// The default seeds have one plan that starts at federation version 3.
 func TestSeededPlans(t *testing.T) {
-	runSeeds(t, "3-5", func(seed int) plan { return newPlanGenerator(getStepCount(t)).Example(seed) })
+	runSeeds(t, "1-3", func(seed int) plan { return newPlanGenerator(getStepCount(t)).Example(seed) })
 }
 
 func TestFocusedPlans(t *testing.T) {
 	t.Parallel()
-	for name, selected := range focuses {
+	for name := range focuses {
 		t.Run(name, func(t *testing.T) {
-			runSeeds(t, cmp.Or(selected.defaultSeeds, "1-1"), func(seed int) plan { return newFocusedPlan(name, seed) })
+			runSeeds(t, "1-1", func(seed int) plan { return newFocusedPlan(name, seed) })
 		})
 	}
 }
