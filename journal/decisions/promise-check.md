@@ -357,7 +357,7 @@ format from an earlier read, and refused any byte after the cells of format 1, w
 did not change, and the later comparison of all disks passed. It now reads the format with the cells, and permits at most a trailer's length
 there. That replacement has not been reviewed.
 
-These runs shared 32 cores with other work, at a load of 200 to 500. Each seed ran once; three more were stopped for a new build, and one for the comparison below.
+These runs shared 32 cores with other work, at a load of 200 to 500. Each seed ran once; four more were stopped for a new build, and one for the comparison below.
 
 | Commit | Run | Seeds | Passed | Failures |
 |---|---|---|--:|---|
@@ -366,15 +366,41 @@ These runs shared 32 cores with other work, at a load of 200 to 500. Each seed r
 | Before `53697dfe` | Upgrade | 43201 to 43204 | 2 of 4 | 43202 and 43203, above |
 | `53697dfe` | Extended load | 43111 to 43115 | 4 of 5 | 43113: 17 protects, and two other minimums |
 | `53697dfe` | Upgrade | 43211 to 43215 | 4 of 5 | 43212: 23 protects |
+| `3e3278d0` | Extended load | 43121 to 43123 | 3 of 3 | |
+| `3e3278d0` | Upgrade | 43221 to 43223 | 2 of 3 | 43221: the activation came as the faults ended, so the new commands missed their minimums |
+| `3e3278d0` | Extended load and faults, without an operator | 43301 to 43303 | 3 of 3 | |
+| `3e3278d0` | The three scenarios, and 120 s of power losses | 43401, 43501 | 4 of 4 | |
 
 In the three histories that I examined, a site was destroyed early, and protects waited while revocations succeeded, as a commit must without a margin of voters. To exclude a regression, I ran
 seeds 43102, 43105 and 43113 without the extended load, on `53697dfe` and on 6960906 at the same time. Each passed one of the three,
 with 29, 20 and 20 protects against 19, 27 and 14. So those misses come from the machine, and no minimum changed.
 
-An activation needs every node to answer at once. Under continuous faults it took 7 to 109 s.
+An activation needs every node to answer at once. Under continuous faults it took 7 to 114 s, and the faults are not prolonged for a late one.
 
 ### Deleted and shortened tests
 
 Of the 1,508 tests of 6960906, 65 names are gone and 28 tests have fewer assertions. I read the changes of 25 of the latter, traced 21 of the former
 to their commits, and judged the others by their names and packages. The catalog's files, which lost the most lines, lost no assertion of any test. The deleted ones were renamed, or tested the merge rules of restores, the S3 timers,
 or peers of versions 1 and 2. One check was lost, and is back: that of forwarded methods, above.
+
+### The run on `45dc526b`
+
+That commit has the last fixes. Each seed ran once, three at a time, at a machine load of 80 to 360. **33 of 34 campaigns passed.**
+
+| Run | Seeds | Passed |
+|---|---|--:|
+| Default | 44001 to 44015 | 14 of 15 |
+| Extended load | 44101 to 44105 | 5 of 5 |
+| Extended load during an upgrade from 6960906 | 44201 to 44206 | 6 of 6 |
+| Extended faults, without an operator | 44301 to 44305 | 5 of 5 |
+| Opposite commands, departures, rebalancing | 44401, 44401, 44402 | 3 of 3 |
+| 300 s of power losses, 55 of a site | 44501 | Held |
+
+Seed 44003 failed only `coverage`, with 22 protects against 25. Like the misses above, it destroyed a site early. It was not run again.
+
+The campaigns had 2,021 faults, 37,400 verified reads, 13,644 grants, 7,257 revocations, 1,429 protects and 5,885 restores of files. The new commands had 1,675
+allowances and 1,762 denials, with 3,162 successful and 4,391 refused probes; 119 snapshots of jobs, 246 cancellations, 1,167 refreshes of mirrors,
+71 archives, 226 protects refused for a quota, and 84 upgrades of sites.
+
+The campaign still has no `core restore` and no suspension, and does not force a fetch to use both sources. Only their own tests, and for restores the
+whole-system model, check those. `protect --every off` exits 3 if an interrupted run of it has already ended the schedule.
