@@ -6,7 +6,7 @@ What the authors of version 4 know to be unbuilt or unmeasured. Missed targets s
 | Area | Not built | Not measured |
 |---|---|---|
 | Protect | Staged pins, and one loop for snapshots and projects: a foreground `protect PROJECT:` is still coordinated by its client. Cheaper capsules. A manager's `protect PROJECT:` | Two million files against 6960906 |
-| Transport | Admission of fetches at a site. A session that survives its control connection | Three alternating runs with loss, at 150 ms and on uneven links. The 504 protects of the full-size run, with admission |
+| Transport | Admission of fetches at a site. A session that survives its control connection | 6960906 at 1 Gbit/s with 1% loss or 150 ms. The peers on an idle machine. The 504 protects of the full-size run, with admission |
 | Fetch | A gain for 100,000 small files on ext4. Fewer checks of capsules in a member's restore. Reuse of blocks in a mirror whose origin is offline | Power loss with symbolic links on Btrfs |
 | Stores | The 50th site's join in 30 s. A test on real nodes that moves groups between two stores | Hard disks. 3 TB on enforced links |
 | Index | A bound on the disk reads of all clients' lookups together. A learner that leaves a silent source in under 2 s | 900 million entries. A limited memory since lookups overlap across batches |

@@ -74,3 +74,30 @@ From a site that leads neither `access` nor `durability`, a log entry takes two.
 
 Two could still go. The snapshot's agreement implies that of its stripes, but an interrupted `protect` would then count
 files as saved without one. A linearizable read could confirm the epoch, which needs a new request.
+
+## Record format 2 against 35c7da3
+
+Alternating runs on 32 vCPUs, without `--load`: median and range. The target is at most 1% more.
+
+| Flags | Runs | 35c7da3 | Record format 2 | CPU of all nodes |
+|---|--:|--:|--:|---|
+| `--shape large --size 1GiB`, 3010a51 | 3 | 28.06 s (28.02 to 29.01) | **29.51 s** (28.35 to 29.58) | 23 s, and now 39 s |
+| Its `protect` | 3 | 11.00 s (10.97 to 11.01) | **11.14 s** (11.12 to 11.20) | 8 s, and now 13 s |
+| `--shape job`, 7edc470 | 6 | 1.14 s (1.11 to 1.16) | **1.46 s** (1.33 to 1.53) | 2.1 s, and now 3.9 s |
+
+The large restore reads 0.94 GB from other sites in 7.8 s, or 1.1 GB in 8.9 s, depending on the placement. 35c7da3
+had the longer case once, and 3010a51 twice. A small `protect` takes [9 round trips](protect-round-trips.md) from a site that leads no group,
+and 2.5 more for a file that is not indexed yet. The added CPU time is mostly background work, of about 4% of one
+CPU for each idle site.
+
+## The first release against the tag `baseline`
+
+Three alternating runs on 32 vCPUs, without load.
+
+| Case | `baseline` | Afterwards |
+|---|---|---|
+| `--size 256MiB` | 8.2, 7.9, 7.9 s; 19, 14, 14 CPU-s | 7.7, 8.0, 7.8 s; 9, 9, 8 CPU-s |
+| `--shape small --file-count 20000` | 8.5, 8.4, 8.4 s; 31, 25, 26 CPU-s | 8.4, 8.4, 8.4 s; 21, 20, 21 CPU-s |
+| `--size 2GiB`, `link_mbit = 0` | 10.8, 7.1, 7.0 s; 80, 47, 48 CPU-s | 5.0, 5.3, 5.5 s; 39, 36, 42 CPU-s |
+
+The shaped link was already full at the baseline, so only CPU time has improved there.

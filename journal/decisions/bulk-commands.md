@@ -58,8 +58,8 @@ in alternating runs. The agent takes 43 s of CPU time instead of 96 s. The guess
 machine, on which the old capsules ran in parallel: 15 µs of `Apply` for each file are 3 s by themselves.
 
 At 10 Gbit/s, all changes up to e875d9a8 together make the `protect` of 100,000 small files 32% shorter, and that of 4 GiB in large
-files **40% longer**, with 1.8 times the CPU time ([figures](../../docs/performance/turnaround.md#against-6960906)). The loss has not been
-traced to a change. On [slow links](../../docs/performance/protect.md#many-sites-on-slow-links), admission by caller showed no gain: a one-file
+files **40% longer**, with 1.8 times the CPU time. The loss of time [did not recur](large-files-at-10-gbit.md)
+in later series. On slow links, admission by caller showed no gain: a one-file
 protect still ended with the bulk protects of 13 other sites.
 
 ## Admission at the leader

@@ -19,7 +19,21 @@ of random bytes durable, and accepts 2 GB/s of zeros without a sync. All 14 site
 so the floor of the ratio on it is 1.7 to 2.4. The first run on a new VM is also slow for both binaries, probably because its memory is untouched.
 
 On tmpfs the same job gave 1.59 and 1.81 with 6960906, and 1.48 and 1.55 with the changes below; the acknowledgements followed within 0.4 s.
-Why the earlier three runs on disk all favoured 6960906 is not established. The stores' syncs are the same calls.
+
+A later series on the disk varied the order, and sampled `/proc/diskstats` every second:
+
+| Run | Binary | `protect` | `fetch` | Restore | Ratio | CPU-s | Lookup p99, ms |
+|--:|---|--:|--:|--:|--:|--:|--:|
+| 1 | e0895102 | 8.6 | 13.3 | 13.5 | 3.54 | 350 | 118 |
+| 2 | 6960906 | 11.4 | 10.3 | 6.0 | 2.80 | 178 | 43 |
+| 3 | 6960906 | 10.7 | 6.5 | 6.0 | 2.37 | 157 | 4.9 |
+| 4 | e0895102 | 10.0 | 3.9 | 7.6 | 2.18 | 214 | 42 |
+| 5 | e0895102 | 9.9 | 3.9 | 5.5 | 1.96 | 216 | 1,245 |
+| 6 | 6960906 | 10.7 | 4.1 | 6.3 | 2.18 | 164 | 43 |
+
+Both binaries write 20.1 GB with the dataset. The disk takes either about 0.4 or about 1.25 GB/s from both, and a phase is slow while it takes 0.4.
+The ratio follows the position, so the loss of the first series did not recur; the cause of the disk's two rates is not established. The CPU time is
+30% higher, and the lookup p99 of run 5 is unexplained.
 
 ## They did cost CPU time
 

@@ -1,7 +1,7 @@
 # The cost of small incompressible files
 
 With snapshots and blobs, a `protect` of 100,000 random files of 1 to 16 kB took 7% to 12% longer than on 35c7da3.
-The target is 2%. [The performance page](../../docs/performance/protect.md#many-small-files) has the method and the
+The target is 2%. [The performance page](#cbb6760-against-35c7da3) has the method and the
 current figures. Those below are from the same machine at load averages of 35 to 93, mostly before blobs had a salt.
 
 ## Where the time goes
@@ -44,3 +44,25 @@ The salt of a blob is in no tree entry. With it, the leader's site sends 1,127 M
 A first comparison showed 15% more time, but the reader's site stored fragments, and placement differs between
 federations. From a site that stores nothing it is 4% to 5%. The lookups of blobs take half of that core's CPU time, 13 µs per
 file, but run in parallel. They were not shown to be the cause of the remaining 60 ms.
+
+## cbb6760 against 35c7da3
+
+The target for incompressible data is at most 2% more time than 35c7da3. The input is 100,000 random files of 1 to
+16 kB in 200 directories, about 810 MiB in all. The links have 1 Gbit/s and round trips of 30 ms. A 15th site, which stores
+no fragments, restores 15,000 of the files to tmpfs through a project with `fetch --source durable`. The two binaries
+ran alternately, each time in a new federation, at load averages of 17 to 69. Only exit codes were checked.
+
+| | 35c7da3 | cbb6760 | Change of the median |
+|---|---|---|--:|
+| `protect`, seconds | 9.16, 9.15, 9.18 | 9.67, 9.68, 9.95 | **+5.7%** |
+| `publish` and `protect` | 9.86, 9.86, 9.94 | 10.39, 10.35, 10.80 | **+5.4%** |
+| Sent by the owner's site, MiB | 1,040 | 1,043 | +0.3% |
+| `protect` at the site that leads the `durability` group | 9.64, 9.56, 9.58 | 10.43, 10.10, 10.02 | **+5.4%** |
+| Sent by that site, MiB | 1,104 to 1,106 | 1,127 to 1,128 | +1.9% |
+| Restore, the median of three in each federation | 1.51, 1.53, 1.54 | 1.57, 1.59, 1.76 | **+3.9%** |
+| Agent's CPU-s | 17.3, 17.2, 18.3 | 23.1, 22.5, 26.1 | +34% |
+| CPU-s of all 15 cores | 9.2, 9.8, 10.4 | 50.3, 47.3, 54.9 | 5.1 times |
+| Agent's peak MiB | 492, 426, 461 | 887, 890, 819 | +92% |
+
+The extra half second is before the first byte and after the last: `protect` also scans, examines the first stripe's
+files, and commits a snapshot.
