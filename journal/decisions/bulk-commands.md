@@ -79,7 +79,7 @@ a hop to each step of a small protect at half of the sites.
 | Admission and pulls | 20.0 s; 2.7 s | 1.4, 4.1, 3.9, 2.5, 1.5, 1.8, 3.1 s; 54 to 60 MB |
 
 The processes ran at load averages of 100 to 800, and the leader's link varied. With one of 30 Mbit/s, the bulk protects took 25 to 26 s
-before, and 19 to 26 s with both changes, the slowest at the highest load. Virtual time was no help,
+before, and 19 to 26 s with both changes, the slowest at the highest load, and [18 s on an idle machine](../../docs/performance/protect.md#many-sites-on-slow-links). Virtual time was no help,
 since its links have no rate.
 
 Random faults on those narrow links found another collapse, which 16 of 16 seeds showed without either change. Raft repeats its probe of a follower, with 512 KiB of entries, at

@@ -1,7 +1,7 @@
 # The cost of small incompressible files
 
 With snapshots and blobs, a `protect` of 100,000 random files of 1 to 16 kB took 7% to 12% longer than on 35c7da3.
-The target is 2%. [The performance page](#cbb6760-against-35c7da3) has the method and the
+The target is 2%. [The last section](#cbb6760-against-35c7da3) has the method and the
 current figures. Those below are from the same machine at load averages of 35 to 93, mostly before blobs had a salt.
 
 ## Where the time goes
