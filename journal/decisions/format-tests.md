@@ -43,3 +43,5 @@ and test drivers. It takes 2 s for each version.
   kinds showed. So a version's recording also activates it at the end of the previous version's logs.
 - The recorder requires that each log replays to the key space that the real core stored. The replay was
   also compiled in the source of 35c7da3, where it gave the digests of version 1.
+- Two recordings of version 4, with all probes and with a fifth, never ended. The stack of the first was in `scanCollectionRegions`, whose next
+  key wrapped around after the largest collection ID. Only a mutated command has that ID. The scan now ends there.

@@ -2,6 +2,7 @@ package contentstate
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -103,7 +104,9 @@ func scanCollectionRegions(reader kv.Reader, visit func(collectionID uint64, reg
 			if err := visit(collectionID, record.Regions); err != nil {
 				return err
 			}
-			lower = keyspace.EncodeKey(keyspace.PrefixRegions, collectionID+1)
+			if collectionID < math.MaxUint64 {
+				lower = keyspace.EncodeKey(keyspace.PrefixRegions, collectionID+1)
+			}
 			return kv.ErrStopScan
 		})
 		if err != nil {
