@@ -16,7 +16,8 @@ Independent testers (models) reported these.
 | Skewed lookups had a p99 of 3.9 s in a core whose memory a control group limited | [Run once](decisions/index-beyond-memory.md). Not seen without that limit, and not repeated with it |
 | Behind a link of 1 Mbit/s that is declared as 1,000, a fetch took 95 s against 76 s on 6960906. At 1 Gbit/s and 1% loss, one gets 240 Mbit/s | Run once each. Not fixed |
 | A fetch with symbolic links waits for other programs' writes on overlays, old Btrfs and ext4 without a journal | It needs `syncfs` there. This may explain two fetches of the fault campaign that blocked for 160 s |
-| On a disk, `protect` of 4 GiB at 10 Gbit/s took 8.5 to 9.4 s against 6.1 s on 6960906. On tmpfs it is now faster, and the restore 5 to 9% slower | The disk's rate varies, and the earlier difference is not explained |
+| Large files at 10 Gbit/s take 25 to 31% more CPU time than with 6960906, and the restore of 100,000 small files 9% more time. On a saturated disk, one run had a lookup p99 of 1.2 s | Three alternating runs. Sessions copy each byte twice more; the other two are not explained |
+| The activation adds the fragments' trailers to a site's use, so a full site exceeds its pledge until groups have moved away | By reading. Not fixed |
 | A small protect with a retention, or with a site already down, can still wait 12 s when its leaders' site fails | By reading. Not fixed |
 | After a mistaken restore that lost a site's admission, its readmission, and a restore of the first history, that site stays unreachable | Run twice. Another `core reset` and start of its core ends that. Not fixed |
 | `audit PROJECT:PATH` omits the key reads that concern only a duplicate file which has left the project | Run. `audit COLLECTION:PATH` and `audit PROJECT` have them |
