@@ -13,4 +13,4 @@ What the authors of version 4 know to be unbuilt or unmeasured. Missed targets s
 | Archives | Totals that survive a restart | The commands on an idle machine |
 | Sharing | A DOI for each tag, and landing pages without a sign-in. Validation of DataCite XML in CI. Short pages for a guest's tag of mostly links | The console beside a core of 6960906 |
 | Whole-system model | The inputs that [its entry](decisions/whole-system-model.md#general-oracles-and-a-third-draw) lists, above all collections that follow a backup and restores by only some sites. Most forms of the console | |
-| Code | One mechanism for hung calls. The unary item calls. A full recording of log-v4, which has 20% of its probes | |
+| Code | One mechanism for hung calls. The unary item calls | |

@@ -13,7 +13,7 @@
 // they produce when applied. A change to Apply that is not tied to a later version alters a digest.
 // While version N is unreleased, the first command records its log and the second only rewrites its
 // digests. Both refuse a version up to lastReleasedVersion, which each release must raise. A recording
-// takes over 20 minutes; -probe-percent 5 gives a quicker one, which must not be released.
+// takes about 7 minutes; -probe-percent 5 gives a quicker one, which must not be released.
 //
 //	go test ./test/format -run TestRecordLog -record-log -coverpkg ./internal/state/... -timeout 1h
 //	go test ./test/format -run TestReplay -update-digests
