@@ -31,7 +31,7 @@ import (
 )
 
 // lastReleasedVersion is the highest federation version whose log and digests are final.
-const lastReleasedVersion = version.V3
+const lastReleasedVersion = version.V4
 
 var updatesDigests = flag.Bool("update-digests", false, "rewrite the digests of unreleased federation versions")
 

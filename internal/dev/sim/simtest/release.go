@@ -17,6 +17,7 @@ var releaseBuilders = map[int]func() (string, error){
 	1: newReleaseBuilder("35c7da358253af0295a44ca4ba2e452f01daef46", "FEDSTORE_TEST_RELEASED_BINARY"),
 	2: newReleaseBuilder("cbb6760091f3aa24f9b0e8f82866625bc0662d63", "FEDSTORE_TEST_RELEASED_V2_BINARY"),
 	3: newReleaseBuilder("6960906ffd9a36d72ca518e225e9e6988a0d92fe", "FEDSTORE_TEST_RELEASED_V3_BINARY"),
+	4: newReleaseBuilder("359f116d1521d9f7c7686728933d05d36af298a9", "FEDSTORE_TEST_RELEASED_V4_BINARY"),
 }
 
 // repositoryRoot is relative to the packages in test/.
