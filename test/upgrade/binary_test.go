@@ -42,7 +42,7 @@ func runTool(directory, name string, arguments ...string) error {
 // release is the released commit whose highest version is federationVersion.
 type release struct{ federationVersion int }
 
-var releases = []release{{1}, {2}, {3}}
+var releases = []release{{1}, {2}, {3}, {4}}
 
 // This build runs beside compatibleReleases. A federation of one of obsoleteReleases stops to upgrade.
 var obsoleteReleases, compatibleReleases = releases[:version.Minimum-1], releases[version.Minimum-1:]

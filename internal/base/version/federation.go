@@ -12,8 +12,10 @@ const (
 	V3 uint32 = 3
 	// V4 suspends access after a restore, indexes link targets, and adds parity to each fragment file.
 	V4 uint32 = 4
+	// V5 corrects the rules that could delete a kept copy or undo the end of access. docs/versions.md lists them.
+	V5 uint32 = 5
 	// Supported is the highest version that this build supports.
-	Supported = V4
+	Supported = V5
 	// Minimum is the lowest version that a peer must support. Under a lower active version, this build only
 	// replicates and activates.
 	Minimum = V3
