@@ -24,9 +24,11 @@ const (
 // ReplicaExtractRequest selects the whole access group, the counters, sites and region rules of the durability
 // group, or one project's items in an index shard.
 type ReplicaExtractRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	ProjectId     uint64                 `protobuf:"varint,2,opt,name=project_id,json=projectId,proto3" json:"project_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Group     uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	ProjectId uint64                 `protobuf:"varint,2,opt,name=project_id,json=projectId,proto3" json:"project_id,omitempty"`
+	// As in SourceGroupRequest.
+	IncludesLog   bool `protobuf:"varint,3,opt,name=includes_log,json=includesLog,proto3" json:"includes_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -73,6 +75,13 @@ func (x *ReplicaExtractRequest) GetProjectId() uint64 {
 		return x.ProjectId
 	}
 	return 0
+}
+
+func (x *ReplicaExtractRequest) GetIncludesLog() bool {
+	if x != nil {
+		return x.IncludesLog
+	}
+	return false
 }
 
 type ReplicaExtractChunk struct {
@@ -214,8 +223,10 @@ type RestoreSources struct {
 	// The replica has found, or has been told, that replicas differ.
 	HasMismatch bool `protobuf:"varint,2,opt,name=has_mismatch,json=hasMismatch,proto3" json:"has_mismatch,omitempty"`
 	// Of the core's newest own backup, if any.
-	BackupPath    []byte              `protobuf:"bytes,3,opt,name=backup_path,json=backupPath,proto3" json:"backup_path,omitempty"`
-	BackupStates  []*RaftAppliedState `protobuf:"bytes,4,rep,name=backup_states,json=backupStates,proto3" json:"backup_states,omitempty"`
+	BackupPath   []byte              `protobuf:"bytes,3,opt,name=backup_path,json=backupPath,proto3" json:"backup_path,omitempty"`
+	BackupStates []*RaftAppliedState `protobuf:"bytes,4,rep,name=backup_states,json=backupStates,proto3" json:"backup_states,omitempty"`
+	// By group, only the term and index of the last entry of the replica's log. Empty before federation version 5.
+	LogEnds       []*RaftAppliedState `protobuf:"bytes,5,rep,name=log_ends,json=logEnds,proto3" json:"log_ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,11 +289,20 @@ func (x *RestoreSources) GetBackupStates() []*RaftAppliedState {
 	return nil
 }
 
+func (x *RestoreSources) GetLogEnds() []*RaftAppliedState {
+	if x != nil {
+		return x.LogEnds
+	}
+	return nil
+}
+
 type SourceGroupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// RestoreSources.backup_path, or empty for the replica.
-	BackupPath    []byte `protobuf:"bytes,2,opt,name=backup_path,json=backupPath,proto3" json:"backup_path,omitempty"`
+	BackupPath []byte `protobuf:"bytes,2,opt,name=backup_path,json=backupPath,proto3" json:"backup_path,omitempty"`
+	// Selects the state after the replica's whole log, instead of the applied one.
+	IncludesLog   bool `protobuf:"varint,3,opt,name=includes_log,json=includesLog,proto3" json:"includes_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +349,13 @@ func (x *SourceGroupRequest) GetBackupPath() []byte {
 		return x.BackupPath
 	}
 	return nil
+}
+
+func (x *SourceGroupRequest) GetIncludesLog() bool {
+	if x != nil {
+		return x.IncludesLog
+	}
+	return false
 }
 
 // StoredStripes is one part of the stripes of which a store has a file.
@@ -909,11 +936,12 @@ var File_fedstore_v1_restore_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_restore_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/restore.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/consensus.proto\x1a\x1ffedstore/v1/site_registry.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/sharing.proto\"L\n" +
+	"\x19fedstore/v1/restore.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/consensus.proto\x1a\x1ffedstore/v1/site_registry.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x19fedstore/v1/sharing.proto\"o\n" +
 	"\x15ReplicaExtractRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
-	"project_id\x18\x02 \x01(\x04R\tprojectId\"y\n" +
+	"project_id\x18\x02 \x01(\x04R\tprojectId\x12!\n" +
+	"\fincludes_log\x18\x03 \x01(\bR\vincludesLog\"y\n" +
 	"\x13ReplicaExtractChunk\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
@@ -922,17 +950,19 @@ const file_fedstore_v1_restore_proto_rawDesc = "" +
 	"\x0eArchivedBackup\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12!\n" +
 	"\faccess_index\x18\x02 \x01(\x04R\vaccessIndex\x12)\n" +
-	"\x10durability_index\x18\x03 \x01(\x04R\x0fdurabilityIndex\"\xde\x01\n" +
+	"\x10durability_index\x18\x03 \x01(\x04R\x0fdurabilityIndex\"\x98\x02\n" +
 	"\x0eRestoreSources\x12D\n" +
 	"\x0ereplica_states\x18\x01 \x03(\v2\x1d.fedstore.v1.RaftAppliedStateR\rreplicaStates\x12!\n" +
 	"\fhas_mismatch\x18\x02 \x01(\bR\vhasMismatch\x12\x1f\n" +
 	"\vbackup_path\x18\x03 \x01(\fR\n" +
 	"backupPath\x12B\n" +
-	"\rbackup_states\x18\x04 \x03(\v2\x1d.fedstore.v1.RaftAppliedStateR\fbackupStates\"K\n" +
+	"\rbackup_states\x18\x04 \x03(\v2\x1d.fedstore.v1.RaftAppliedStateR\fbackupStates\x128\n" +
+	"\blog_ends\x18\x05 \x03(\v2\x1d.fedstore.v1.RaftAppliedStateR\alogEnds\"n\n" +
 	"\x12SourceGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1f\n" +
 	"\vbackup_path\x18\x02 \x01(\fR\n" +
-	"backupPath\"y\n" +
+	"backupPath\x12!\n" +
+	"\fincludes_log\x18\x03 \x01(\bR\vincludesLog\"y\n" +
 	"\rStoredStripes\x12\x1d\n" +
 	"\n" +
 	"stripe_ids\x18\x01 \x03(\x04R\tstripeIds\x12\x19\n" +
@@ -1039,41 +1069,42 @@ var file_fedstore_v1_restore_proto_goTypes = []any{
 var file_fedstore_v1_restore_proto_depIdxs = []int32{
 	18, // 0: fedstore.v1.RestoreSources.replica_states:type_name -> fedstore.v1.RaftAppliedState
 	18, // 1: fedstore.v1.RestoreSources.backup_states:type_name -> fedstore.v1.RaftAppliedState
-	19, // 2: fedstore.v1.ManifestCopy.stripe:type_name -> fedstore.v1.Stripe
-	14, // 3: fedstore.v1.ManifestCopy.blobs:type_name -> fedstore.v1.ManifestCopy.BlobsEntry
-	20, // 4: fedstore.v1.CheckHistoryResponse.replacement:type_name -> fedstore.v1.SiteRegistry
-	16, // 5: fedstore.v1.AgentRegistrations.registrations:type_name -> fedstore.v1.AgentRegistrations.RegistrationsEntry
-	17, // 6: fedstore.v1.AgentNarrowings.narrowings:type_name -> fedstore.v1.AgentNarrowings.Narrowing
-	21, // 7: fedstore.v1.WithdrawalDetails.record:type_name -> fedstore.v1.AuditRecord
-	22, // 8: fedstore.v1.WithdrawalDetails.withdrawal:type_name -> fedstore.v1.ProjectWithdrawal
-	23, // 9: fedstore.v1.ManifestCopy.BlobsEntry.value:type_name -> fedstore.v1.Blob
-	24, // 10: fedstore.v1.AgentRegistrations.Registration.collection:type_name -> fedstore.v1.Collection
-	15, // 11: fedstore.v1.AgentRegistrations.RegistrationsEntry.value:type_name -> fedstore.v1.AgentRegistrations.Registration
-	25, // 12: fedstore.v1.DirectoryWitness.GetCachedDirectory:input_type -> fedstore.v1.Empty
-	0,  // 13: fedstore.v1.ReplicaWitness.GetReplicaExtract:input_type -> fedstore.v1.ReplicaExtractRequest
-	25, // 14: fedstore.v1.ReplicaWitness.GetNewestBackup:input_type -> fedstore.v1.Empty
-	25, // 15: fedstore.v1.ReplicaWitness.ListRestoreSources:input_type -> fedstore.v1.Empty
-	4,  // 16: fedstore.v1.ReplicaWitness.ReadSourceGroup:input_type -> fedstore.v1.SourceGroupRequest
-	25, // 17: fedstore.v1.StripeWitness.ListStoredStripes:input_type -> fedstore.v1.Empty
-	6,  // 18: fedstore.v1.StripeWitness.SaveManifestCopy:input_type -> fedstore.v1.ManifestCopy
-	7,  // 19: fedstore.v1.StripeWitness.GetManifestCopy:input_type -> fedstore.v1.GetManifestCopyRequest
-	8,  // 20: fedstore.v1.StripeWitness.CheckKeptGroup:input_type -> fedstore.v1.CheckKeptGroupRequest
-	9,  // 21: fedstore.v1.Histories.CheckHistory:input_type -> fedstore.v1.CheckHistoryRequest
-	20, // 22: fedstore.v1.DirectoryWitness.GetCachedDirectory:output_type -> fedstore.v1.SiteRegistry
-	1,  // 23: fedstore.v1.ReplicaWitness.GetReplicaExtract:output_type -> fedstore.v1.ReplicaExtractChunk
-	2,  // 24: fedstore.v1.ReplicaWitness.GetNewestBackup:output_type -> fedstore.v1.ArchivedBackup
-	3,  // 25: fedstore.v1.ReplicaWitness.ListRestoreSources:output_type -> fedstore.v1.RestoreSources
-	26, // 26: fedstore.v1.ReplicaWitness.ReadSourceGroup:output_type -> fedstore.v1.RaftSnapshotChunk
-	5,  // 27: fedstore.v1.StripeWitness.ListStoredStripes:output_type -> fedstore.v1.StoredStripes
-	25, // 28: fedstore.v1.StripeWitness.SaveManifestCopy:output_type -> fedstore.v1.Empty
-	6,  // 29: fedstore.v1.StripeWitness.GetManifestCopy:output_type -> fedstore.v1.ManifestCopy
-	25, // 30: fedstore.v1.StripeWitness.CheckKeptGroup:output_type -> fedstore.v1.Empty
-	10, // 31: fedstore.v1.Histories.CheckHistory:output_type -> fedstore.v1.CheckHistoryResponse
-	22, // [22:32] is the sub-list for method output_type
-	12, // [12:22] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	18, // 2: fedstore.v1.RestoreSources.log_ends:type_name -> fedstore.v1.RaftAppliedState
+	19, // 3: fedstore.v1.ManifestCopy.stripe:type_name -> fedstore.v1.Stripe
+	14, // 4: fedstore.v1.ManifestCopy.blobs:type_name -> fedstore.v1.ManifestCopy.BlobsEntry
+	20, // 5: fedstore.v1.CheckHistoryResponse.replacement:type_name -> fedstore.v1.SiteRegistry
+	16, // 6: fedstore.v1.AgentRegistrations.registrations:type_name -> fedstore.v1.AgentRegistrations.RegistrationsEntry
+	17, // 7: fedstore.v1.AgentNarrowings.narrowings:type_name -> fedstore.v1.AgentNarrowings.Narrowing
+	21, // 8: fedstore.v1.WithdrawalDetails.record:type_name -> fedstore.v1.AuditRecord
+	22, // 9: fedstore.v1.WithdrawalDetails.withdrawal:type_name -> fedstore.v1.ProjectWithdrawal
+	23, // 10: fedstore.v1.ManifestCopy.BlobsEntry.value:type_name -> fedstore.v1.Blob
+	24, // 11: fedstore.v1.AgentRegistrations.Registration.collection:type_name -> fedstore.v1.Collection
+	15, // 12: fedstore.v1.AgentRegistrations.RegistrationsEntry.value:type_name -> fedstore.v1.AgentRegistrations.Registration
+	25, // 13: fedstore.v1.DirectoryWitness.GetCachedDirectory:input_type -> fedstore.v1.Empty
+	0,  // 14: fedstore.v1.ReplicaWitness.GetReplicaExtract:input_type -> fedstore.v1.ReplicaExtractRequest
+	25, // 15: fedstore.v1.ReplicaWitness.GetNewestBackup:input_type -> fedstore.v1.Empty
+	25, // 16: fedstore.v1.ReplicaWitness.ListRestoreSources:input_type -> fedstore.v1.Empty
+	4,  // 17: fedstore.v1.ReplicaWitness.ReadSourceGroup:input_type -> fedstore.v1.SourceGroupRequest
+	25, // 18: fedstore.v1.StripeWitness.ListStoredStripes:input_type -> fedstore.v1.Empty
+	6,  // 19: fedstore.v1.StripeWitness.SaveManifestCopy:input_type -> fedstore.v1.ManifestCopy
+	7,  // 20: fedstore.v1.StripeWitness.GetManifestCopy:input_type -> fedstore.v1.GetManifestCopyRequest
+	8,  // 21: fedstore.v1.StripeWitness.CheckKeptGroup:input_type -> fedstore.v1.CheckKeptGroupRequest
+	9,  // 22: fedstore.v1.Histories.CheckHistory:input_type -> fedstore.v1.CheckHistoryRequest
+	20, // 23: fedstore.v1.DirectoryWitness.GetCachedDirectory:output_type -> fedstore.v1.SiteRegistry
+	1,  // 24: fedstore.v1.ReplicaWitness.GetReplicaExtract:output_type -> fedstore.v1.ReplicaExtractChunk
+	2,  // 25: fedstore.v1.ReplicaWitness.GetNewestBackup:output_type -> fedstore.v1.ArchivedBackup
+	3,  // 26: fedstore.v1.ReplicaWitness.ListRestoreSources:output_type -> fedstore.v1.RestoreSources
+	26, // 27: fedstore.v1.ReplicaWitness.ReadSourceGroup:output_type -> fedstore.v1.RaftSnapshotChunk
+	5,  // 28: fedstore.v1.StripeWitness.ListStoredStripes:output_type -> fedstore.v1.StoredStripes
+	25, // 29: fedstore.v1.StripeWitness.SaveManifestCopy:output_type -> fedstore.v1.Empty
+	6,  // 30: fedstore.v1.StripeWitness.GetManifestCopy:output_type -> fedstore.v1.ManifestCopy
+	25, // 31: fedstore.v1.StripeWitness.CheckKeptGroup:output_type -> fedstore.v1.Empty
+	10, // 32: fedstore.v1.Histories.CheckHistory:output_type -> fedstore.v1.CheckHistoryResponse
+	23, // [23:33] is the sub-list for method output_type
+	13, // [13:23] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_restore_proto_init() }
