@@ -30,7 +30,9 @@ type ArchiveRequest struct {
 	// If set, only the entries with an earlier mtime.
 	ModifiedBeforeNs *int64 `protobuf:"varint,4,opt,name=modified_before_ns,json=modifiedBeforeNs,proto3,oneof" json:"modified_before_ns,omitempty"`
 	// ArchiveProgress.resume_at of an interrupted call.
-	Start         []byte `protobuf:"bytes,5,opt,name=start,proto3" json:"start,omitempty"`
+	Start []byte `protobuf:"bytes,5,opt,name=start,proto3" json:"start,omitempty"`
+	// If not empty, these files and subtrees are selected instead of path. None is within another.
+	LinkTargets   [][]byte `protobuf:"bytes,6,rep,name=link_targets,json=linkTargets,proto3" json:"link_targets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +102,13 @@ func (x *ArchiveRequest) GetStart() []byte {
 	return nil
 }
 
+func (x *ArchiveRequest) GetLinkTargets() [][]byte {
+	if x != nil {
+		return x.LinkTargets
+	}
+	return nil
+}
+
 // ArchiveProgress describes one page of the selected entries. An empty one only shows progress.
 type ArchiveProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -111,11 +120,13 @@ type ArchiveProgress struct {
 	ResumeAt []byte    `protobuf:"bytes,4,opt,name=resume_at,json=resumeAt,proto3" json:"resume_at,omitempty"`
 	Position *Position `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
 	// Those that have passed ConfirmArchive, and their sizes.
-	Paths         [][]byte `protobuf:"bytes,6,rep,name=paths,proto3" json:"paths,omitempty"`
-	Sizes         []uint64 `protobuf:"varint,7,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
-	IsLast        bool     `protobuf:"varint,8,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Paths  [][]byte `protobuf:"bytes,6,rep,name=paths,proto3" json:"paths,omitempty"`
+	Sizes  []uint64 `protobuf:"varint,7,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	IsLast bool     `protobuf:"varint,8,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	// The page is of ArchiveRequest.link_targets, which a core of federation version 4 ignores.
+	IsForLinkTargets bool `protobuf:"varint,9,opt,name=is_for_link_targets,json=isForLinkTargets,proto3" json:"is_for_link_targets,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ArchiveProgress) Reset() {
@@ -200,6 +211,13 @@ func (x *ArchiveProgress) GetSizes() []uint64 {
 func (x *ArchiveProgress) GetIsLast() bool {
 	if x != nil {
 		return x.IsLast
+	}
+	return false
+}
+
+func (x *ArchiveProgress) GetIsForLinkTargets() bool {
+	if x != nil {
+		return x.IsForLinkTargets
 	}
 	return false
 }
@@ -409,6 +427,175 @@ func (x *ArchivedPathsProgress) GetIsArchived() bool {
 	return false
 }
 
+// ArchivedNodesRequest selects entries that a collection's current tree has only in its archive.
+type ArchivedNodesRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	// Selects the entries at exactly these paths.
+	Paths [][]byte `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	// Selects the symbolic links within these subtrees.
+	LinkScopes    [][]byte `protobuf:"bytes,3,rep,name=link_scopes,json=linkScopes,proto3" json:"link_scopes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchivedNodesRequest) Reset() {
+	*x = ArchivedNodesRequest{}
+	mi := &file_fedstore_v1_archive_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchivedNodesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchivedNodesRequest) ProtoMessage() {}
+
+func (x *ArchivedNodesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_archive_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchivedNodesRequest.ProtoReflect.Descriptor instead.
+func (*ArchivedNodesRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_archive_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ArchivedNodesRequest) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *ArchivedNodesRequest) GetPaths() [][]byte {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *ArchivedNodesRequest) GetLinkScopes() [][]byte {
+	if x != nil {
+		return x.LinkScopes
+	}
+	return nil
+}
+
+type ArchivedNode struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Type  EntryType              `protobuf:"varint,2,opt,name=type,proto3,enum=fedstore.v1.EntryType" json:"type,omitempty"`
+	// Set for a symbolic link whose target is known.
+	Target        *LinkTarget `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchivedNode) Reset() {
+	*x = ArchivedNode{}
+	mi := &file_fedstore_v1_archive_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchivedNode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchivedNode) ProtoMessage() {}
+
+func (x *ArchivedNode) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_archive_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchivedNode.ProtoReflect.Descriptor instead.
+func (*ArchivedNode) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_archive_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ArchivedNode) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *ArchivedNode) GetType() EntryType {
+	if x != nil {
+		return x.Type
+	}
+	return EntryType_ENTRY_TYPE_FILE
+}
+
+func (x *ArchivedNode) GetTarget() *LinkTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+// ArchivedNodesProgress is sent at least once if the collection has an archive, and otherwise never.
+type ArchivedNodesProgress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []*ArchivedNode        `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchivedNodesProgress) Reset() {
+	*x = ArchivedNodesProgress{}
+	mi := &file_fedstore_v1_archive_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchivedNodesProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchivedNodesProgress) ProtoMessage() {}
+
+func (x *ArchivedNodesProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_archive_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchivedNodesProgress.ProtoReflect.Descriptor instead.
+func (*ArchivedNodesProgress) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_archive_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ArchivedNodesProgress) GetNodes() []*ArchivedNode {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 type InspectRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
@@ -418,14 +605,19 @@ type InspectRequest struct {
 	// If set, no file with this or a later mtime is named.
 	ModifiedBeforeNs *int64 `protobuf:"varint,4,opt,name=modified_before_ns,json=modifiedBeforeNs,proto3,oneof" json:"modified_before_ns,omitempty"`
 	// As in ScanRequest.
-	FollowsLinks  bool `protobuf:"varint,5,opt,name=follows_links,json=followsLinks,proto3" json:"follows_links,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FollowsLinks bool `protobuf:"varint,5,opt,name=follows_links,json=followsLinks,proto3" json:"follows_links,omitempty"`
+	// Fails each regular file that a process has open for writing.
+	FindsWriters bool `protobuf:"varint,6,opt,name=finds_writers,json=findsWriters,proto3" json:"finds_writers,omitempty"`
+	// Each makes a kind of omission a warning instead of a failure.
+	AcceptsExcluded   bool `protobuf:"varint,7,opt,name=accepts_excluded,json=acceptsExcluded,proto3" json:"accepts_excluded,omitempty"`
+	AcceptsAttributes bool `protobuf:"varint,8,opt,name=accepts_attributes,json=acceptsAttributes,proto3" json:"accepts_attributes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_fedstore_v1_archive_proto_msgTypes[6]
+	mi := &file_fedstore_v1_archive_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +629,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_archive_proto_msgTypes[6]
+	mi := &file_fedstore_v1_archive_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +642,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_archive_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_archive_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *InspectRequest) GetCollection() string {
@@ -488,6 +680,27 @@ func (x *InspectRequest) GetFollowsLinks() bool {
 	return false
 }
 
+func (x *InspectRequest) GetFindsWriters() bool {
+	if x != nil {
+		return x.FindsWriters
+	}
+	return false
+}
+
+func (x *InspectRequest) GetAcceptsExcluded() bool {
+	if x != nil {
+		return x.AcceptsExcluded
+	}
+	return false
+}
+
+func (x *InspectRequest) GetAcceptsAttributes() bool {
+	if x != nil {
+		return x.AcceptsAttributes
+	}
+	return false
+}
+
 // InspectProgress has what is new since the last message.
 type InspectProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -510,7 +723,7 @@ type InspectProgress struct {
 
 func (x *InspectProgress) Reset() {
 	*x = InspectProgress{}
-	mi := &file_fedstore_v1_archive_proto_msgTypes[7]
+	mi := &file_fedstore_v1_archive_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +735,7 @@ func (x *InspectProgress) String() string {
 func (*InspectProgress) ProtoMessage() {}
 
 func (x *InspectProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_archive_proto_msgTypes[7]
+	mi := &file_fedstore_v1_archive_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +748,7 @@ func (x *InspectProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectProgress.ProtoReflect.Descriptor instead.
 func (*InspectProgress) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_archive_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_archive_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *InspectProgress) GetWorkCount() uint64 {
@@ -591,7 +804,7 @@ var File_fedstore_v1_archive_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/archive.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1afedstore/v1/scanning.proto\"\xc5\x01\n" +
+	"\x19fedstore/v1/archive.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/link.proto\x1a\x1afedstore/v1/scanning.proto\"\xe8\x01\n" +
 	"\x0eArchiveRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -600,8 +813,9 @@ const file_fedstore_v1_archive_proto_rawDesc = "" +
 	"\vsnapshot_id\x18\x03 \x01(\x04R\n" +
 	"snapshotId\x121\n" +
 	"\x12modified_before_ns\x18\x04 \x01(\x03H\x00R\x10modifiedBeforeNs\x88\x01\x01\x12\x14\n" +
-	"\x05start\x18\x05 \x01(\fR\x05startB\x15\n" +
-	"\x13_modified_before_ns\"\x9c\x02\n" +
+	"\x05start\x18\x05 \x01(\fR\x05start\x12!\n" +
+	"\flink_targets\x18\x06 \x03(\fR\vlinkTargetsB\x15\n" +
+	"\x13_modified_before_ns\"\xcb\x02\n" +
 	"\x0fArchiveProgress\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1f\n" +
@@ -612,7 +826,8 @@ const file_fedstore_v1_archive_proto_rawDesc = "" +
 	"\bposition\x18\x05 \x01(\v2\x15.fedstore.v1.PositionR\bposition\x12\x14\n" +
 	"\x05paths\x18\x06 \x03(\fR\x05paths\x12\x14\n" +
 	"\x05sizes\x18\a \x03(\x04R\x05sizes\x12\x17\n" +
-	"\ais_last\x18\b \x01(\bR\x06isLast\"Q\n" +
+	"\ais_last\x18\b \x01(\bR\x06isLast\x12-\n" +
+	"\x13is_for_link_targets\x18\t \x01(\bR\x10isForLinkTargets\"Q\n" +
 	"\x14ArchiveBackupRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -626,7 +841,18 @@ const file_fedstore_v1_archive_proto_rawDesc = "" +
 	"\x04path\x18\x02 \x01(\fR\x04path\"8\n" +
 	"\x15ArchivedPathsProgress\x12\x1f\n" +
 	"\vis_archived\x18\x01 \x01(\bR\n" +
-	"isArchived\"\xf4\x01\n" +
+	"isArchived\"r\n" +
+	"\x14ArchivedNodesRequest\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x14\n" +
+	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x1f\n" +
+	"\vlink_scopes\x18\x03 \x03(\fR\n" +
+	"linkScopes\"\x7f\n" +
+	"\fArchivedNode\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12*\n" +
+	"\x04type\x18\x02 \x01(\x0e2\x16.fedstore.v1.EntryTypeR\x04type\x12/\n" +
+	"\x06target\x18\x03 \x01(\v2\x17.fedstore.v1.LinkTargetR\x06target\"H\n" +
+	"\x15ArchivedNodesProgress\x12/\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x19.fedstore.v1.ArchivedNodeR\x05nodes\"\xf3\x02\n" +
 	"\x0eInspectRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -635,7 +861,10 @@ const file_fedstore_v1_archive_proto_rawDesc = "" +
 	"\vcaller_root\x18\x03 \x01(\v2\x1e.fedstore.v1.DirectoryIdentityR\n" +
 	"callerRoot\x121\n" +
 	"\x12modified_before_ns\x18\x04 \x01(\x03H\x00R\x10modifiedBeforeNs\x88\x01\x01\x12#\n" +
-	"\rfollows_links\x18\x05 \x01(\bR\ffollowsLinksB\x15\n" +
+	"\rfollows_links\x18\x05 \x01(\bR\ffollowsLinks\x12#\n" +
+	"\rfinds_writers\x18\x06 \x01(\bR\ffindsWriters\x12)\n" +
+	"\x10accepts_excluded\x18\a \x01(\bR\x0facceptsExcluded\x12-\n" +
+	"\x12accepts_attributes\x18\b \x01(\bR\x11acceptsAttributesB\x15\n" +
 	"\x13_modified_before_ns\"\xba\x02\n" +
 	"\x0fInspectProgress\x12\x1d\n" +
 	"\n" +
@@ -646,13 +875,14 @@ const file_fedstore_v1_archive_proto_rawDesc = "" +
 	"\bposition\x18\x05 \x01(\v2\x15.fedstore.v1.PositionR\bposition\x12\x1f\n" +
 	"\vis_omission\x18\x06 \x01(\bR\n" +
 	"isOmission\x12!\n" +
-	"\flink_targets\x18\a \x03(\fR\vlinkTargets2\xab\x03\n" +
+	"\flink_targets\x18\a \x03(\fR\vlinkTargets2\x89\x04\n" +
 	"\bArchives\x12J\n" +
 	"\vHoldArchive\x12\x1b.fedstore.v1.ArchiveRequest\x1a\x1c.fedstore.v1.ArchiveProgress0\x01\x12K\n" +
 	"\fCheckArchive\x12\x1b.fedstore.v1.ArchiveRequest\x1a\x1c.fedstore.v1.ArchiveProgress0\x01\x12X\n" +
 	"\rBackUpArchive\x12!.fedstore.v1.ArchiveBackupRequest\x1a\".fedstore.v1.ArchiveBackupProgress0\x01\x12M\n" +
 	"\x0eConfirmArchive\x12\x1b.fedstore.v1.ArchiveRequest\x1a\x1c.fedstore.v1.ArchiveProgress0\x01\x12]\n" +
-	"\x12CheckArchivedPaths\x12!.fedstore.v1.ArchivedPathsRequest\x1a\".fedstore.v1.ArchivedPathsProgress0\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
+	"\x12CheckArchivedPaths\x12!.fedstore.v1.ArchivedPathsRequest\x1a\".fedstore.v1.ArchivedPathsProgress0\x01\x12\\\n" +
+	"\x11ListArchivedNodes\x12!.fedstore.v1.ArchivedNodesRequest\x1a\".fedstore.v1.ArchivedNodesProgress0\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_archive_proto_rawDescOnce sync.Once
@@ -666,7 +896,7 @@ func file_fedstore_v1_archive_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_archive_proto_rawDescData
 }
 
-var file_fedstore_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_fedstore_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_fedstore_v1_archive_proto_goTypes = []any{
 	(*ArchiveRequest)(nil),        // 0: fedstore.v1.ArchiveRequest
 	(*ArchiveProgress)(nil),       // 1: fedstore.v1.ArchiveProgress
@@ -674,34 +904,44 @@ var file_fedstore_v1_archive_proto_goTypes = []any{
 	(*ArchiveBackupProgress)(nil), // 3: fedstore.v1.ArchiveBackupProgress
 	(*ArchivedPathsRequest)(nil),  // 4: fedstore.v1.ArchivedPathsRequest
 	(*ArchivedPathsProgress)(nil), // 5: fedstore.v1.ArchivedPathsProgress
-	(*InspectRequest)(nil),        // 6: fedstore.v1.InspectRequest
-	(*InspectProgress)(nil),       // 7: fedstore.v1.InspectProgress
-	(*FileFailure)(nil),           // 8: fedstore.v1.FileFailure
-	(*Position)(nil),              // 9: fedstore.v1.Position
-	(*DirectoryIdentity)(nil),     // 10: fedstore.v1.DirectoryIdentity
+	(*ArchivedNodesRequest)(nil),  // 6: fedstore.v1.ArchivedNodesRequest
+	(*ArchivedNode)(nil),          // 7: fedstore.v1.ArchivedNode
+	(*ArchivedNodesProgress)(nil), // 8: fedstore.v1.ArchivedNodesProgress
+	(*InspectRequest)(nil),        // 9: fedstore.v1.InspectRequest
+	(*InspectProgress)(nil),       // 10: fedstore.v1.InspectProgress
+	(*FileFailure)(nil),           // 11: fedstore.v1.FileFailure
+	(*Position)(nil),              // 12: fedstore.v1.Position
+	(EntryType)(0),                // 13: fedstore.v1.EntryType
+	(*LinkTarget)(nil),            // 14: fedstore.v1.LinkTarget
+	(*DirectoryIdentity)(nil),     // 15: fedstore.v1.DirectoryIdentity
 }
 var file_fedstore_v1_archive_proto_depIdxs = []int32{
-	8,  // 0: fedstore.v1.ArchiveProgress.failures:type_name -> fedstore.v1.FileFailure
-	9,  // 1: fedstore.v1.ArchiveProgress.position:type_name -> fedstore.v1.Position
-	10, // 2: fedstore.v1.InspectRequest.caller_root:type_name -> fedstore.v1.DirectoryIdentity
-	8,  // 3: fedstore.v1.InspectProgress.failures:type_name -> fedstore.v1.FileFailure
-	8,  // 4: fedstore.v1.InspectProgress.warnings:type_name -> fedstore.v1.FileFailure
-	9,  // 5: fedstore.v1.InspectProgress.position:type_name -> fedstore.v1.Position
-	0,  // 6: fedstore.v1.Archives.HoldArchive:input_type -> fedstore.v1.ArchiveRequest
-	0,  // 7: fedstore.v1.Archives.CheckArchive:input_type -> fedstore.v1.ArchiveRequest
-	2,  // 8: fedstore.v1.Archives.BackUpArchive:input_type -> fedstore.v1.ArchiveBackupRequest
-	0,  // 9: fedstore.v1.Archives.ConfirmArchive:input_type -> fedstore.v1.ArchiveRequest
-	4,  // 10: fedstore.v1.Archives.CheckArchivedPaths:input_type -> fedstore.v1.ArchivedPathsRequest
-	1,  // 11: fedstore.v1.Archives.HoldArchive:output_type -> fedstore.v1.ArchiveProgress
-	1,  // 12: fedstore.v1.Archives.CheckArchive:output_type -> fedstore.v1.ArchiveProgress
-	3,  // 13: fedstore.v1.Archives.BackUpArchive:output_type -> fedstore.v1.ArchiveBackupProgress
-	1,  // 14: fedstore.v1.Archives.ConfirmArchive:output_type -> fedstore.v1.ArchiveProgress
-	5,  // 15: fedstore.v1.Archives.CheckArchivedPaths:output_type -> fedstore.v1.ArchivedPathsProgress
-	11, // [11:16] is the sub-list for method output_type
-	6,  // [6:11] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	11, // 0: fedstore.v1.ArchiveProgress.failures:type_name -> fedstore.v1.FileFailure
+	12, // 1: fedstore.v1.ArchiveProgress.position:type_name -> fedstore.v1.Position
+	13, // 2: fedstore.v1.ArchivedNode.type:type_name -> fedstore.v1.EntryType
+	14, // 3: fedstore.v1.ArchivedNode.target:type_name -> fedstore.v1.LinkTarget
+	7,  // 4: fedstore.v1.ArchivedNodesProgress.nodes:type_name -> fedstore.v1.ArchivedNode
+	15, // 5: fedstore.v1.InspectRequest.caller_root:type_name -> fedstore.v1.DirectoryIdentity
+	11, // 6: fedstore.v1.InspectProgress.failures:type_name -> fedstore.v1.FileFailure
+	11, // 7: fedstore.v1.InspectProgress.warnings:type_name -> fedstore.v1.FileFailure
+	12, // 8: fedstore.v1.InspectProgress.position:type_name -> fedstore.v1.Position
+	0,  // 9: fedstore.v1.Archives.HoldArchive:input_type -> fedstore.v1.ArchiveRequest
+	0,  // 10: fedstore.v1.Archives.CheckArchive:input_type -> fedstore.v1.ArchiveRequest
+	2,  // 11: fedstore.v1.Archives.BackUpArchive:input_type -> fedstore.v1.ArchiveBackupRequest
+	0,  // 12: fedstore.v1.Archives.ConfirmArchive:input_type -> fedstore.v1.ArchiveRequest
+	4,  // 13: fedstore.v1.Archives.CheckArchivedPaths:input_type -> fedstore.v1.ArchivedPathsRequest
+	6,  // 14: fedstore.v1.Archives.ListArchivedNodes:input_type -> fedstore.v1.ArchivedNodesRequest
+	1,  // 15: fedstore.v1.Archives.HoldArchive:output_type -> fedstore.v1.ArchiveProgress
+	1,  // 16: fedstore.v1.Archives.CheckArchive:output_type -> fedstore.v1.ArchiveProgress
+	3,  // 17: fedstore.v1.Archives.BackUpArchive:output_type -> fedstore.v1.ArchiveBackupProgress
+	1,  // 18: fedstore.v1.Archives.ConfirmArchive:output_type -> fedstore.v1.ArchiveProgress
+	5,  // 19: fedstore.v1.Archives.CheckArchivedPaths:output_type -> fedstore.v1.ArchivedPathsProgress
+	8,  // 20: fedstore.v1.Archives.ListArchivedNodes:output_type -> fedstore.v1.ArchivedNodesProgress
+	15, // [15:21] is the sub-list for method output_type
+	9,  // [9:15] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_archive_proto_init() }
@@ -710,16 +950,17 @@ func file_fedstore_v1_archive_proto_init() {
 		return
 	}
 	file_fedstore_v1_common_proto_init()
+	file_fedstore_v1_link_proto_init()
 	file_fedstore_v1_scanning_proto_init()
 	file_fedstore_v1_archive_proto_msgTypes[0].OneofWrappers = []any{}
-	file_fedstore_v1_archive_proto_msgTypes[6].OneofWrappers = []any{}
+	file_fedstore_v1_archive_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_archive_proto_rawDesc), len(file_fedstore_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ const (
 	Archives_BackUpArchive_FullMethodName      = "/fedstore.v1.Archives/BackUpArchive"
 	Archives_ConfirmArchive_FullMethodName     = "/fedstore.v1.Archives/ConfirmArchive"
 	Archives_CheckArchivedPaths_FullMethodName = "/fedstore.v1.Archives/CheckArchivedPaths"
+	Archives_ListArchivedNodes_FullMethodName  = "/fedstore.v1.Archives/ListArchivedNodes"
 )
 
 // ArchivesClient is the client API for Archives service.
@@ -42,6 +43,7 @@ type ArchivesClient interface {
 	ConfirmArchive(ctx context.Context, in *ArchiveRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ArchiveProgress], error)
 	// For the collection's agent.
 	CheckArchivedPaths(ctx context.Context, in *ArchivedPathsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ArchivedPathsProgress], error)
+	ListArchivedNodes(ctx context.Context, in *ArchivedNodesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ArchivedNodesProgress], error)
 }
 
 type archivesClient struct {
@@ -147,6 +149,25 @@ func (c *archivesClient) CheckArchivedPaths(ctx context.Context, in *ArchivedPat
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Archives_CheckArchivedPathsClient = grpc.ServerStreamingClient[ArchivedPathsProgress]
 
+func (c *archivesClient) ListArchivedNodes(ctx context.Context, in *ArchivedNodesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ArchivedNodesProgress], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Archives_ServiceDesc.Streams[5], Archives_ListArchivedNodes_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ArchivedNodesRequest, ArchivedNodesProgress]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Archives_ListArchivedNodesClient = grpc.ServerStreamingClient[ArchivedNodesProgress]
+
 // ArchivesServer is the server API for Archives service.
 // All implementations must embed UnimplementedArchivesServer
 // for forward compatibility.
@@ -163,6 +184,7 @@ type ArchivesServer interface {
 	ConfirmArchive(*ArchiveRequest, grpc.ServerStreamingServer[ArchiveProgress]) error
 	// For the collection's agent.
 	CheckArchivedPaths(*ArchivedPathsRequest, grpc.ServerStreamingServer[ArchivedPathsProgress]) error
+	ListArchivedNodes(*ArchivedNodesRequest, grpc.ServerStreamingServer[ArchivedNodesProgress]) error
 	mustEmbedUnimplementedArchivesServer()
 }
 
@@ -187,6 +209,9 @@ func (UnimplementedArchivesServer) ConfirmArchive(*ArchiveRequest, grpc.ServerSt
 }
 func (UnimplementedArchivesServer) CheckArchivedPaths(*ArchivedPathsRequest, grpc.ServerStreamingServer[ArchivedPathsProgress]) error {
 	return status.Error(codes.Unimplemented, "method CheckArchivedPaths not implemented")
+}
+func (UnimplementedArchivesServer) ListArchivedNodes(*ArchivedNodesRequest, grpc.ServerStreamingServer[ArchivedNodesProgress]) error {
+	return status.Error(codes.Unimplemented, "method ListArchivedNodes not implemented")
 }
 func (UnimplementedArchivesServer) mustEmbedUnimplementedArchivesServer() {}
 func (UnimplementedArchivesServer) testEmbeddedByValue()                  {}
@@ -264,6 +289,17 @@ func _Archives_CheckArchivedPaths_Handler(srv interface{}, stream grpc.ServerStr
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Archives_CheckArchivedPathsServer = grpc.ServerStreamingServer[ArchivedPathsProgress]
 
+func _Archives_ListArchivedNodes_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ArchivedNodesRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(ArchivesServer).ListArchivedNodes(m, &grpc.GenericServerStream[ArchivedNodesRequest, ArchivedNodesProgress]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Archives_ListArchivedNodesServer = grpc.ServerStreamingServer[ArchivedNodesProgress]
+
 // Archives_ServiceDesc is the grpc.ServiceDesc for Archives service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -295,6 +331,11 @@ var Archives_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "CheckArchivedPaths",
 			Handler:       _Archives_CheckArchivedPaths_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ListArchivedNodes",
+			Handler:       _Archives_ListArchivedNodes_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -318,8 +318,10 @@ type IndexChanges struct {
 	PackedChanges []byte        `protobuf:"bytes,6,opt,name=packed_changes,json=packedChanges,proto3" json:"packed_changes,omitempty"`
 	LinkTargets   []*LinkTarget `protobuf:"bytes,200,rep,name=link_targets,json=linkTargets,proto3" json:"link_targets,omitempty"`
 	MoveCount     uint64        `protobuf:"varint,40,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The ascending indexes of the changes whose paths have an archived version. The shard remembers their last hashes.
+	ArchivedChangeIndexes []uint32 `protobuf:"varint,500,rep,packed,name=archived_change_indexes,json=archivedChangeIndexes,proto3" json:"archived_change_indexes,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *IndexChanges) Reset() {
@@ -406,6 +408,13 @@ func (x *IndexChanges) GetMoveCount() uint64 {
 		return x.MoveCount
 	}
 	return 0
+}
+
+func (x *IndexChanges) GetArchivedChangeIndexes() []uint32 {
+	if x != nil {
+		return x.ArchivedChangeIndexes
+	}
+	return nil
 }
 
 // IndexRun selects the entries within prefix whose paths are in [start, end).
@@ -1039,7 +1048,7 @@ const file_fedstore_v1_index_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12!\n" +
 	"\fpublisher_id\x18\x03 \x01(\x04R\vpublisherId\x12#\n" +
 	"\n" +
-	"move_count\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x04R\tmoveCount\"\xb9\x02\n" +
+	"move_count\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x04R\tmoveCount\"\xf8\x02\n" +
 	"\fIndexChanges\x12!\n" +
 	"\fpublisher_id\x18\x01 \x01(\x04R\vpublisherId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1049,7 +1058,8 @@ const file_fedstore_v1_index_proto_rawDesc = "" +
 	"\x0epacked_changes\x18\x06 \x01(\fR\rpackedChanges\x12A\n" +
 	"\flink_targets\x18\xc8\x01 \x03(\v2\x17.fedstore.v1.LinkTargetB\x04\x88\xb5\x18\x04R\vlinkTargets\x12#\n" +
 	"\n" +
-	"move_count\x18( \x01(\x04B\x04\x88\xb5\x18\x04R\tmoveCount\"x\n" +
+	"move_count\x18( \x01(\x04B\x04\x88\xb5\x18\x04R\tmoveCount\x12=\n" +
+	"\x17archived_change_indexes\x18\xf4\x03 \x03(\rB\x04\x88\xb5\x18\x05R\x15archivedChangeIndexes\"x\n" +
 	"\bIndexRun\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
