@@ -441,6 +441,8 @@ type GetNameRequest struct {
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Consistency   *Consistency           `protobuf:"bytes,2,opt,name=consistency,proto3" json:"consistency,omitempty"`
 	ListsWithheld bool                   `protobuf:"varint,200,opt,name=lists_withheld,json=listsWithheld,proto3" json:"lists_withheld,omitempty"`
+	// Sets NameInfo.awaits_scan.
+	ChecksScan    bool `protobuf:"varint,520,opt,name=checks_scan,json=checksScan,proto3" json:"checks_scan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,6 +498,13 @@ func (x *GetNameRequest) GetListsWithheld() bool {
 	return false
 }
 
+func (x *GetNameRequest) GetChecksScan() bool {
+	if x != nil {
+		return x.ChecksScan
+	}
+	return false
+}
+
 // NameInfo is a collection, or a project with the collections that it draws on.
 type NameInfo struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -504,6 +513,8 @@ type NameInfo struct {
 	// With lists_withheld: the first 1,000 items that are withheld, and the number of all.
 	WithheldPaths [][]byte `protobuf:"bytes,200,rep,name=withheld_paths,json=withheldPaths,proto3" json:"withheld_paths,omitempty"`
 	WithheldCount uint64   `protobuf:"varint,201,opt,name=withheld_count,json=withheldCount,proto3" json:"withheld_count,omitempty"`
+	// With checks_scan: the collection's index has a PendingScan.
+	AwaitsScan    bool `protobuf:"varint,520,opt,name=awaits_scan,json=awaitsScan,proto3" json:"awaits_scan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +575,13 @@ func (x *NameInfo) GetWithheldCount() uint64 {
 		return x.WithheldCount
 	}
 	return 0
+}
+
+func (x *NameInfo) GetAwaitsScan() bool {
+	if x != nil {
+		return x.AwaitsScan
+	}
+	return false
 }
 
 type ListNamesResponse struct {
@@ -847,12 +865,14 @@ func (x *StatReply) GetFailure() *Failure {
 	return nil
 }
 
-// ListingVersion identifies the items of a project, or a snapshot. It is empty for a collection's index.
+// ListingVersion identifies the items of a project, a snapshot, or one publication of a collection.
 type ListingVersion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ProjectId     uint64                 `protobuf:"varint,1,opt,name=project_id,json=projectId,proto3" json:"project_id,omitempty"`
-	ItemVersion   uint64                 `protobuf:"varint,2,opt,name=item_version,json=itemVersion,proto3" json:"item_version,omitempty"`
-	SnapshotId    *uint64                `protobuf:"varint,50,opt,name=snapshot_id,json=snapshotId,proto3,oneof" json:"snapshot_id,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ProjectId   uint64                 `protobuf:"varint,1,opt,name=project_id,json=projectId,proto3" json:"project_id,omitempty"`
+	ItemVersion uint64                 `protobuf:"varint,2,opt,name=item_version,json=itemVersion,proto3" json:"item_version,omitempty"`
+	SnapshotId  *uint64                `protobuf:"varint,50,opt,name=snapshot_id,json=snapshotId,proto3,oneof" json:"snapshot_id,omitempty"`
+	// Unset for a project, whose version released clients compare whole, and by cores before federation version 5.
+	Collection    *CollectionVersion `protobuf:"bytes,520,opt,name=collection,proto3" json:"collection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -908,6 +928,84 @@ func (x *ListingVersion) GetSnapshotId() uint64 {
 	return 0
 }
 
+func (x *ListingVersion) GetCollection() *CollectionVersion {
+	if x != nil {
+		return x.Collection
+	}
+	return nil
+}
+
+// CollectionVersion describes a collection at the first page of a listing.
+type CollectionVersion struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// A log index of the access group, which identifies the history.
+	AccessIndex uint64 `protobuf:"varint,3,opt,name=access_index,json=accessIndex,proto3" json:"access_index,omitempty"`
+	// It changes with each batch that deletes an entry of the collection, and possibly with others.
+	DeletionIndex uint64 `protobuf:"varint,4,opt,name=deletion_index,json=deletionIndex,proto3" json:"deletion_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectionVersion) Reset() {
+	*x = CollectionVersion{}
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectionVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectionVersion) ProtoMessage() {}
+
+func (x *CollectionVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectionVersion.ProtoReflect.Descriptor instead.
+func (*CollectionVersion) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CollectionVersion) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *CollectionVersion) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *CollectionVersion) GetAccessIndex() uint64 {
+	if x != nil {
+		return x.AccessIndex
+	}
+	return 0
+}
+
+func (x *CollectionVersion) GetDeletionIndex() uint64 {
+	if x != nil {
+		return x.DeletionIndex
+	}
+	return 0
+}
+
 // ListRequest selects the file at path or the subtree below it. Results are in byte order of path;
 // a directory that only groups other entries sorts as if its path ended in "/".
 type ListRequest struct {
@@ -943,13 +1041,15 @@ type ListRequest struct {
 	// Omits the entries after start_after up to and including this many regular files. For a recursive listing of a
 	// project. A page may then have no entry. 6960906 ignores it.
 	SkipFileCount uint64 `protobuf:"varint,82,opt,name=skip_file_count,json=skipFileCount,proto3" json:"skip_file_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The reader may delete what the listing lacks, so the call fails while a collection's index has a PendingScan.
+	RequiresScannedIndex bool `protobuf:"varint,520,opt,name=requires_scanned_index,json=requiresScannedIndex,proto3" json:"requires_scanned_index,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[10]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1061,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[10]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1074,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListRequest) GetName() string {
@@ -1096,6 +1196,13 @@ func (x *ListRequest) GetSkipFileCount() uint64 {
 	return 0
 }
 
+func (x *ListRequest) GetRequiresScannedIndex() bool {
+	if x != nil {
+		return x.RequiresScannedIndex
+	}
+	return false
+}
+
 // ListPrefilter has the conditions of client.Prefilter.
 type ListPrefilter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1110,7 +1217,7 @@ type ListPrefilter struct {
 
 func (x *ListPrefilter) Reset() {
 	*x = ListPrefilter{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[11]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1229,7 @@ func (x *ListPrefilter) String() string {
 func (*ListPrefilter) ProtoMessage() {}
 
 func (x *ListPrefilter) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[11]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1242,7 @@ func (x *ListPrefilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrefilter.ProtoReflect.Descriptor instead.
 func (*ListPrefilter) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListPrefilter) GetPathText() []byte {
@@ -1186,7 +1293,7 @@ type RegionCheck struct {
 
 func (x *RegionCheck) Reset() {
 	*x = RegionCheck{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1305,7 @@ func (x *RegionCheck) String() string {
 func (*RegionCheck) ProtoMessage() {}
 
 func (x *RegionCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[12]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1318,7 @@ func (x *RegionCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionCheck.ProtoReflect.Descriptor instead.
 func (*RegionCheck) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RegionCheck) GetInnerRegions() []string {
@@ -1248,7 +1355,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1367,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[13]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1380,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListPage) GetHasChanges() bool {
@@ -1348,13 +1455,15 @@ type ResolveFetchRequest struct {
 	RequiresRegularFile bool `protobuf:"varint,72,opt,name=requires_regular_file,json=requiresRegularFile,proto3" json:"requires_regular_file,omitempty"`
 	// The client checks Entry.is_unstable. Otherwise each such entry has a failure.
 	ChecksUnstable bool `protobuf:"varint,320,opt,name=checks_unstable,json=checksUnstable,proto3" json:"checks_unstable,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in ListRequest. Also sets FetchPage.may_miss_renames.
+	RequiresScannedIndex bool `protobuf:"varint,520,opt,name=requires_scanned_index,json=requiresScannedIndex,proto3" json:"requires_scanned_index,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ResolveFetchRequest) Reset() {
 	*x = ResolveFetchRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1475,7 @@ func (x *ResolveFetchRequest) String() string {
 func (*ResolveFetchRequest) ProtoMessage() {}
 
 func (x *ResolveFetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[14]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1488,7 @@ func (x *ResolveFetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveFetchRequest.ProtoReflect.Descriptor instead.
 func (*ResolveFetchRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResolveFetchRequest) GetName() string {
@@ -1452,6 +1561,13 @@ func (x *ResolveFetchRequest) GetChecksUnstable() bool {
 	return false
 }
 
+func (x *ResolveFetchRequest) GetRequiresScannedIndex() bool {
+	if x != nil {
+		return x.RequiresScannedIndex
+	}
+	return false
+}
+
 // FetchPage is self-contained: it holds every collection and stripe that its entries name.
 // Stripes omit fragment hashes.
 type FetchPage struct {
@@ -1464,14 +1580,17 @@ type FetchPage struct {
 	// Of the other keys of stripes.
 	OtherKeyEpochs []*KeyEpoch `protobuf:"bytes,5,rep,name=other_key_epochs,json=otherKeyEpochs,proto3" json:"other_key_epochs,omitempty"`
 	// Cores of version 1 omit it.
-	Version       *ListingVersion `protobuf:"bytes,70,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version *ListingVersion `protobuf:"bytes,70,opt,name=version,proto3" json:"version,omitempty"`
+	// The collection may have lost an entry since the first page, so the listing may have neither path of a renamed file.
+	// Such a page may have no entry.
+	MayMissRenames bool `protobuf:"varint,520,opt,name=may_miss_renames,json=mayMissRenames,proto3" json:"may_miss_renames,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FetchPage) Reset() {
 	*x = FetchPage{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1602,7 @@ func (x *FetchPage) String() string {
 func (*FetchPage) ProtoMessage() {}
 
 func (x *FetchPage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[15]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1615,7 @@ func (x *FetchPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchPage.ProtoReflect.Descriptor instead.
 func (*FetchPage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FetchPage) GetEntries() []*Entry {
@@ -1541,6 +1660,13 @@ func (x *FetchPage) GetVersion() *ListingVersion {
 	return nil
 }
 
+func (x *FetchPage) GetMayMissRenames() bool {
+	if x != nil {
+		return x.MayMissRenames
+	}
+	return false
+}
+
 // TotalsRequest selects files or subtrees of a name, as ListRequest does.
 type TotalsRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1558,7 +1684,7 @@ type TotalsRequest struct {
 
 func (x *TotalsRequest) Reset() {
 	*x = TotalsRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1696,7 @@ func (x *TotalsRequest) String() string {
 func (*TotalsRequest) ProtoMessage() {}
 
 func (x *TotalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[16]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1709,7 @@ func (x *TotalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TotalsRequest.ProtoReflect.Descriptor instead.
 func (*TotalsRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TotalsRequest) GetName() string {
@@ -1654,7 +1780,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1792,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[17]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1805,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Totals) GetFileCount() uint64 {
@@ -1750,7 +1876,7 @@ type TotalsPage struct {
 
 func (x *TotalsPage) Reset() {
 	*x = TotalsPage{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[18]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1888,7 @@ func (x *TotalsPage) String() string {
 func (*TotalsPage) ProtoMessage() {}
 
 func (x *TotalsPage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[18]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1901,7 @@ func (x *TotalsPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TotalsPage.ProtoReflect.Descriptor instead.
 func (*TotalsPage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TotalsPage) GetTotals() []*Totals {
@@ -1821,7 +1947,7 @@ type AuthorizeRequest struct {
 
 func (x *AuthorizeRequest) Reset() {
 	*x = AuthorizeRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[19]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1959,7 @@ func (x *AuthorizeRequest) String() string {
 func (*AuthorizeRequest) ProtoMessage() {}
 
 func (x *AuthorizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[19]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1972,7 @@ func (x *AuthorizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizeRequest.ProtoReflect.Descriptor instead.
 func (*AuthorizeRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AuthorizeRequest) GetSubject() *Subject {
@@ -1917,7 +2043,7 @@ type AuthorizeResponse struct {
 
 func (x *AuthorizeResponse) Reset() {
 	*x = AuthorizeResponse{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[20]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2055,7 @@ func (x *AuthorizeResponse) String() string {
 func (*AuthorizeResponse) ProtoMessage() {}
 
 func (x *AuthorizeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[20]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2068,7 @@ func (x *AuthorizeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizeResponse.ProtoReflect.Descriptor instead.
 func (*AuthorizeResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{20}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AuthorizeResponse) GetRefusedFiles() map[uint32]*Failure {
@@ -2013,7 +2139,7 @@ type ProjectRequest struct {
 
 func (x *ProjectRequest) Reset() {
 	*x = ProjectRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[21]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2151,7 @@ func (x *ProjectRequest) String() string {
 func (*ProjectRequest) ProtoMessage() {}
 
 func (x *ProjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[21]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2164,7 @@ func (x *ProjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectRequest.ProtoReflect.Descriptor instead.
 func (*ProjectRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{21}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ProjectRequest) GetProject() string {
@@ -2169,7 +2295,7 @@ type ProjectResponse struct {
 
 func (x *ProjectResponse) Reset() {
 	*x = ProjectResponse{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[22]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2307,7 @@ func (x *ProjectResponse) String() string {
 func (*ProjectResponse) ProtoMessage() {}
 
 func (x *ProjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[22]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2320,7 @@ func (x *ProjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectResponse.ProtoReflect.Descriptor instead.
 func (*ProjectResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{22}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ProjectResponse) GetProject() *Project {
@@ -2294,7 +2420,7 @@ type ChangeNameRequest struct {
 
 func (x *ChangeNameRequest) Reset() {
 	*x = ChangeNameRequest{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[23]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2432,7 @@ func (x *ChangeNameRequest) String() string {
 func (*ChangeNameRequest) ProtoMessage() {}
 
 func (x *ChangeNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[23]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2445,7 @@ func (x *ChangeNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNameRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNameRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{23}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChangeNameRequest) GetName() string {
@@ -2352,7 +2478,7 @@ type ChangeNameResponse struct {
 
 func (x *ChangeNameResponse) Reset() {
 	*x = ChangeNameResponse{}
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[24]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2490,7 @@ func (x *ChangeNameResponse) String() string {
 func (*ChangeNameResponse) ProtoMessage() {}
 
 func (x *ChangeNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_catalog_proto_msgTypes[24]
+	mi := &file_fedstore_v1_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2503,7 @@ func (x *ChangeNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNameResponse.ProtoReflect.Descriptor instead.
 func (*ChangeNameResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{24}
+	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChangeNameResponse) GetPositions() []*Position {
@@ -2429,16 +2555,20 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"isArchived\x12'\n" +
 	"\x0fis_archive_only\x18\xad\x02 \x01(\bR\risArchiveOnly\x12 \n" +
 	"\vis_unstable\x18\xc0\x02 \x01(\bR\n" +
-	"isUnstable\"\x88\x01\n" +
+	"isUnstable\"\xaa\x01\n" +
 	"\x0eGetNameRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
 	"\vconsistency\x18\x02 \x01(\v2\x18.fedstore.v1.ConsistencyR\vconsistency\x12&\n" +
-	"\x0elists_withheld\x18\xc8\x01 \x01(\bR\rlistsWithheld\"\xc5\x01\n" +
+	"\x0elists_withheld\x18\xc8\x01 \x01(\bR\rlistsWithheld\x12 \n" +
+	"\vchecks_scan\x18\x88\x04 \x01(\bR\n" +
+	"checksScan\"\xe7\x01\n" +
 	"\bNameInfo\x12.\n" +
 	"\aproject\x18\x01 \x01(\v2\x14.fedstore.v1.ProjectR\aproject\x129\n" +
 	"\vcollections\x18\x02 \x03(\v2\x17.fedstore.v1.CollectionR\vcollections\x12&\n" +
 	"\x0ewithheld_paths\x18\xc8\x01 \x03(\fR\rwithheldPaths\x12&\n" +
-	"\x0ewithheld_count\x18\xc9\x01 \x01(\x04R\rwithheldCount\"\x80\x01\n" +
+	"\x0ewithheld_count\x18\xc9\x01 \x01(\x04R\rwithheldCount\x12 \n" +
+	"\vawaits_scan\x18\x88\x04 \x01(\bR\n" +
+	"awaitsScan\"\x80\x01\n" +
 	"\x11ListNamesResponse\x129\n" +
 	"\vcollections\x18\x01 \x03(\v2\x17.fedstore.v1.CollectionR\vcollections\x120\n" +
 	"\bprojects\x18\x02 \x03(\v2\x14.fedstore.v1.ProjectR\bprojects\"\x82\x01\n" +
@@ -2457,14 +2587,22 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\"r\n" +
 	"\tStatReply\x125\n" +
 	"\bresponse\x18\x01 \x01(\v2\x19.fedstore.v1.StatResponseR\bresponse\x12.\n" +
-	"\afailure\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\afailure\"\x88\x01\n" +
+	"\afailure\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\afailure\"\xc9\x01\n" +
 	"\x0eListingVersion\x12\x1d\n" +
 	"\n" +
 	"project_id\x18\x01 \x01(\x04R\tprojectId\x12!\n" +
 	"\fitem_version\x18\x02 \x01(\x04R\vitemVersion\x12$\n" +
 	"\vsnapshot_id\x182 \x01(\x04H\x00R\n" +
-	"snapshotId\x88\x01\x01B\x0e\n" +
-	"\f_snapshot_id\"\xfb\x05\n" +
+	"snapshotId\x88\x01\x01\x12?\n" +
+	"\n" +
+	"collection\x18\x88\x04 \x01(\v2\x1e.fedstore.v1.CollectionVersionR\n" +
+	"collectionB\x0e\n" +
+	"\f_snapshot_id\"\x8f\x01\n" +
+	"\x11CollectionVersion\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12!\n" +
+	"\faccess_index\x18\x03 \x01(\x04R\vaccessIndex\x12%\n" +
+	"\x0edeletion_index\x18\x04 \x01(\x04R\rdeletionIndex\"\xb2\x06\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12:\n" +
@@ -2484,7 +2622,8 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\x128\n" +
 	"\tprefilter\x18P \x01(\v2\x1a.fedstore.v1.ListPrefilterR\tprefilter\x125\n" +
 	"\x14baseline_snapshot_id\x18Q \x01(\x04H\x01R\x12baselineSnapshotId\x88\x01\x01\x12&\n" +
-	"\x0fskip_file_count\x18R \x01(\x04R\rskipFileCountB\x0e\n" +
+	"\x0fskip_file_count\x18R \x01(\x04R\rskipFileCount\x125\n" +
+	"\x16requires_scanned_index\x18\x88\x04 \x01(\bR\x14requiresScannedIndexB\x0e\n" +
 	"\f_snapshot_idB\x17\n" +
 	"\x15_baseline_snapshot_id\"\xb8\x01\n" +
 	"\rListPrefilter\x12\x1b\n" +
@@ -2506,7 +2645,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x12!\n" +
 	"\fresume_after\x18\x03 \x01(\fR\vresumeAfter\x12;\n" +
 	"\fregion_check\x18\x04 \x01(\v2\x18.fedstore.v1.RegionCheckR\vregionCheck\x125\n" +
-	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\xa3\x03\n" +
+	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\xda\x03\n" +
 	"\x13ResolveFetchRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1f\n" +
@@ -2519,15 +2658,17 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\x12%\n" +
 	"\x0eselected_paths\x18G \x03(\fR\rselectedPaths\x122\n" +
 	"\x15requires_regular_file\x18H \x01(\bR\x13requiresRegularFile\x12(\n" +
-	"\x0fchecks_unstable\x18\xc0\x02 \x01(\bR\x0echecksUnstableB\x0e\n" +
-	"\f_snapshot_id\"\xcf\x02\n" +
+	"\x0fchecks_unstable\x18\xc0\x02 \x01(\bR\x0echecksUnstable\x125\n" +
+	"\x16requires_scanned_index\x18\x88\x04 \x01(\bR\x14requiresScannedIndexB\x0e\n" +
+	"\f_snapshot_id\"\xfa\x02\n" +
 	"\tFetchPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.fedstore.v1.EntryR\aentries\x129\n" +
 	"\vcollections\x18\x02 \x03(\v2\x17.fedstore.v1.CollectionR\vcollections\x12-\n" +
 	"\astripes\x18\x03 \x03(\v2\x13.fedstore.v1.StripeR\astripes\x122\n" +
 	"\tkey_epoch\x18\x04 \x01(\v2\x15.fedstore.v1.KeyEpochR\bkeyEpoch\x12?\n" +
 	"\x10other_key_epochs\x18\x05 \x03(\v2\x15.fedstore.v1.KeyEpochR\x0eotherKeyEpochs\x125\n" +
-	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\xab\x02\n" +
+	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\x12)\n" +
+	"\x10may_miss_renames\x18\x88\x04 \x01(\bR\x0emayMissRenames\"\xab\x02\n" +
 	"\rTotalsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12:\n" +
@@ -2664,7 +2805,7 @@ func file_fedstore_v1_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedstore_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_fedstore_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_fedstore_v1_catalog_proto_goTypes = []any{
 	(Change)(0),                     // 0: fedstore.v1.Change
 	(ReadPurpose)(0),                // 1: fedstore.v1.ReadPurpose
@@ -2678,154 +2819,156 @@ var file_fedstore_v1_catalog_proto_goTypes = []any{
 	(*StatResponse)(nil),            // 9: fedstore.v1.StatResponse
 	(*StatReply)(nil),               // 10: fedstore.v1.StatReply
 	(*ListingVersion)(nil),          // 11: fedstore.v1.ListingVersion
-	(*ListRequest)(nil),             // 12: fedstore.v1.ListRequest
-	(*ListPrefilter)(nil),           // 13: fedstore.v1.ListPrefilter
-	(*RegionCheck)(nil),             // 14: fedstore.v1.RegionCheck
-	(*ListPage)(nil),                // 15: fedstore.v1.ListPage
-	(*ResolveFetchRequest)(nil),     // 16: fedstore.v1.ResolveFetchRequest
-	(*FetchPage)(nil),               // 17: fedstore.v1.FetchPage
-	(*TotalsRequest)(nil),           // 18: fedstore.v1.TotalsRequest
-	(*Totals)(nil),                  // 19: fedstore.v1.Totals
-	(*TotalsPage)(nil),              // 20: fedstore.v1.TotalsPage
-	(*AuthorizeRequest)(nil),        // 21: fedstore.v1.AuthorizeRequest
-	(*AuthorizeResponse)(nil),       // 22: fedstore.v1.AuthorizeResponse
-	(*ProjectRequest)(nil),          // 23: fedstore.v1.ProjectRequest
-	(*ProjectResponse)(nil),         // 24: fedstore.v1.ProjectResponse
-	(*ChangeNameRequest)(nil),       // 25: fedstore.v1.ChangeNameRequest
-	(*ChangeNameResponse)(nil),      // 26: fedstore.v1.ChangeNameResponse
-	nil,                             // 27: fedstore.v1.AuthorizeResponse.RefusedFilesEntry
-	(*Position)(nil),                // 28: fedstore.v1.Position
-	(*FileVersion)(nil),             // 29: fedstore.v1.FileVersion
-	(*Extent)(nil),                  // 30: fedstore.v1.Extent
-	(*Failure)(nil),                 // 31: fedstore.v1.Failure
-	(PinKind)(0),                    // 32: fedstore.v1.PinKind
-	(*Blob)(nil),                    // 33: fedstore.v1.Blob
-	(*LinkTarget)(nil),              // 34: fedstore.v1.LinkTarget
-	(*Project)(nil),                 // 35: fedstore.v1.Project
-	(*Collection)(nil),              // 36: fedstore.v1.Collection
-	(*PinnedLink)(nil),              // 37: fedstore.v1.PinnedLink
-	(*Stripe)(nil),                  // 38: fedstore.v1.Stripe
-	(*KeyEpoch)(nil),                // 39: fedstore.v1.KeyEpoch
-	(*Subject)(nil),                 // 40: fedstore.v1.Subject
-	(*KeyRange)(nil),                // 41: fedstore.v1.KeyRange
-	(*ProjectPath)(nil),             // 42: fedstore.v1.ProjectPath
-	(*Grant)(nil),                   // 43: fedstore.v1.Grant
-	(*MirroringOptions)(nil),        // 44: fedstore.v1.MirroringOptions
-	(*FileFailure)(nil),             // 45: fedstore.v1.FileFailure
-	(*ItemCounts)(nil),              // 46: fedstore.v1.ItemCounts
-	(*LocateRangesRequest)(nil),     // 47: fedstore.v1.LocateRangesRequest
-	(*ReadAuditRequest)(nil),        // 48: fedstore.v1.ReadAuditRequest
-	(*ResolvedLink)(nil),            // 49: fedstore.v1.ResolvedLink
-	(*LocateRangesResponse)(nil),    // 50: fedstore.v1.LocateRangesResponse
-	(*AuditPage)(nil),               // 51: fedstore.v1.AuditPage
+	(*CollectionVersion)(nil),       // 12: fedstore.v1.CollectionVersion
+	(*ListRequest)(nil),             // 13: fedstore.v1.ListRequest
+	(*ListPrefilter)(nil),           // 14: fedstore.v1.ListPrefilter
+	(*RegionCheck)(nil),             // 15: fedstore.v1.RegionCheck
+	(*ListPage)(nil),                // 16: fedstore.v1.ListPage
+	(*ResolveFetchRequest)(nil),     // 17: fedstore.v1.ResolveFetchRequest
+	(*FetchPage)(nil),               // 18: fedstore.v1.FetchPage
+	(*TotalsRequest)(nil),           // 19: fedstore.v1.TotalsRequest
+	(*Totals)(nil),                  // 20: fedstore.v1.Totals
+	(*TotalsPage)(nil),              // 21: fedstore.v1.TotalsPage
+	(*AuthorizeRequest)(nil),        // 22: fedstore.v1.AuthorizeRequest
+	(*AuthorizeResponse)(nil),       // 23: fedstore.v1.AuthorizeResponse
+	(*ProjectRequest)(nil),          // 24: fedstore.v1.ProjectRequest
+	(*ProjectResponse)(nil),         // 25: fedstore.v1.ProjectResponse
+	(*ChangeNameRequest)(nil),       // 26: fedstore.v1.ChangeNameRequest
+	(*ChangeNameResponse)(nil),      // 27: fedstore.v1.ChangeNameResponse
+	nil,                             // 28: fedstore.v1.AuthorizeResponse.RefusedFilesEntry
+	(*Position)(nil),                // 29: fedstore.v1.Position
+	(*FileVersion)(nil),             // 30: fedstore.v1.FileVersion
+	(*Extent)(nil),                  // 31: fedstore.v1.Extent
+	(*Failure)(nil),                 // 32: fedstore.v1.Failure
+	(PinKind)(0),                    // 33: fedstore.v1.PinKind
+	(*Blob)(nil),                    // 34: fedstore.v1.Blob
+	(*LinkTarget)(nil),              // 35: fedstore.v1.LinkTarget
+	(*Project)(nil),                 // 36: fedstore.v1.Project
+	(*Collection)(nil),              // 37: fedstore.v1.Collection
+	(*PinnedLink)(nil),              // 38: fedstore.v1.PinnedLink
+	(*Stripe)(nil),                  // 39: fedstore.v1.Stripe
+	(*KeyEpoch)(nil),                // 40: fedstore.v1.KeyEpoch
+	(*Subject)(nil),                 // 41: fedstore.v1.Subject
+	(*KeyRange)(nil),                // 42: fedstore.v1.KeyRange
+	(*ProjectPath)(nil),             // 43: fedstore.v1.ProjectPath
+	(*Grant)(nil),                   // 44: fedstore.v1.Grant
+	(*MirroringOptions)(nil),        // 45: fedstore.v1.MirroringOptions
+	(*FileFailure)(nil),             // 46: fedstore.v1.FileFailure
+	(*ItemCounts)(nil),              // 47: fedstore.v1.ItemCounts
+	(*LocateRangesRequest)(nil),     // 48: fedstore.v1.LocateRangesRequest
+	(*ReadAuditRequest)(nil),        // 49: fedstore.v1.ReadAuditRequest
+	(*ResolvedLink)(nil),            // 50: fedstore.v1.ResolvedLink
+	(*LocateRangesResponse)(nil),    // 51: fedstore.v1.LocateRangesResponse
+	(*AuditPage)(nil),               // 52: fedstore.v1.AuditPage
 }
 var file_fedstore_v1_catalog_proto_depIdxs = []int32{
-	28, // 0: fedstore.v1.Consistency.min_positions:type_name -> fedstore.v1.Position
+	29, // 0: fedstore.v1.Consistency.min_positions:type_name -> fedstore.v1.Position
 	0,  // 1: fedstore.v1.Entry.change:type_name -> fedstore.v1.Change
-	29, // 2: fedstore.v1.Entry.file:type_name -> fedstore.v1.FileVersion
-	30, // 3: fedstore.v1.Entry.extents:type_name -> fedstore.v1.Extent
-	31, // 4: fedstore.v1.Entry.failure:type_name -> fedstore.v1.Failure
-	32, // 5: fedstore.v1.Entry.pin_kind:type_name -> fedstore.v1.PinKind
-	33, // 6: fedstore.v1.Entry.blob:type_name -> fedstore.v1.Blob
-	34, // 7: fedstore.v1.Entry.link_target:type_name -> fedstore.v1.LinkTarget
+	30, // 2: fedstore.v1.Entry.file:type_name -> fedstore.v1.FileVersion
+	31, // 3: fedstore.v1.Entry.extents:type_name -> fedstore.v1.Extent
+	32, // 4: fedstore.v1.Entry.failure:type_name -> fedstore.v1.Failure
+	33, // 5: fedstore.v1.Entry.pin_kind:type_name -> fedstore.v1.PinKind
+	34, // 6: fedstore.v1.Entry.blob:type_name -> fedstore.v1.Blob
+	35, // 7: fedstore.v1.Entry.link_target:type_name -> fedstore.v1.LinkTarget
 	2,  // 8: fedstore.v1.GetNameRequest.consistency:type_name -> fedstore.v1.Consistency
-	35, // 9: fedstore.v1.NameInfo.project:type_name -> fedstore.v1.Project
-	36, // 10: fedstore.v1.NameInfo.collections:type_name -> fedstore.v1.Collection
-	36, // 11: fedstore.v1.ListNamesResponse.collections:type_name -> fedstore.v1.Collection
-	35, // 12: fedstore.v1.ListNamesResponse.projects:type_name -> fedstore.v1.Project
-	37, // 13: fedstore.v1.ResolveLinkChainRequest.links:type_name -> fedstore.v1.PinnedLink
+	36, // 9: fedstore.v1.NameInfo.project:type_name -> fedstore.v1.Project
+	37, // 10: fedstore.v1.NameInfo.collections:type_name -> fedstore.v1.Collection
+	37, // 11: fedstore.v1.ListNamesResponse.collections:type_name -> fedstore.v1.Collection
+	36, // 12: fedstore.v1.ListNamesResponse.projects:type_name -> fedstore.v1.Project
+	38, // 13: fedstore.v1.ResolveLinkChainRequest.links:type_name -> fedstore.v1.PinnedLink
 	2,  // 14: fedstore.v1.StatRequest.consistency:type_name -> fedstore.v1.Consistency
 	3,  // 15: fedstore.v1.StatResponse.entry:type_name -> fedstore.v1.Entry
 	9,  // 16: fedstore.v1.StatReply.response:type_name -> fedstore.v1.StatResponse
-	31, // 17: fedstore.v1.StatReply.failure:type_name -> fedstore.v1.Failure
-	2,  // 18: fedstore.v1.ListRequest.consistency:type_name -> fedstore.v1.Consistency
-	11, // 19: fedstore.v1.ListRequest.version:type_name -> fedstore.v1.ListingVersion
-	13, // 20: fedstore.v1.ListRequest.prefilter:type_name -> fedstore.v1.ListPrefilter
-	31, // 21: fedstore.v1.RegionCheck.failure:type_name -> fedstore.v1.Failure
-	3,  // 22: fedstore.v1.ListPage.entries:type_name -> fedstore.v1.Entry
-	14, // 23: fedstore.v1.ListPage.region_check:type_name -> fedstore.v1.RegionCheck
-	11, // 24: fedstore.v1.ListPage.version:type_name -> fedstore.v1.ListingVersion
-	11, // 25: fedstore.v1.ResolveFetchRequest.version:type_name -> fedstore.v1.ListingVersion
-	3,  // 26: fedstore.v1.FetchPage.entries:type_name -> fedstore.v1.Entry
-	36, // 27: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
-	38, // 28: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
-	39, // 29: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
-	39, // 30: fedstore.v1.FetchPage.other_key_epochs:type_name -> fedstore.v1.KeyEpoch
-	11, // 31: fedstore.v1.FetchPage.version:type_name -> fedstore.v1.ListingVersion
-	2,  // 32: fedstore.v1.TotalsRequest.consistency:type_name -> fedstore.v1.Consistency
-	11, // 33: fedstore.v1.TotalsRequest.version:type_name -> fedstore.v1.ListingVersion
-	19, // 34: fedstore.v1.TotalsPage.totals:type_name -> fedstore.v1.Totals
-	11, // 35: fedstore.v1.TotalsPage.version:type_name -> fedstore.v1.ListingVersion
-	40, // 36: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
-	1,  // 37: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
-	29, // 38: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
-	41, // 39: fedstore.v1.AuthorizeRequest.key_ranges:type_name -> fedstore.v1.KeyRange
-	27, // 40: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
-	38, // 41: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
-	36, // 42: fedstore.v1.AuthorizeResponse.collections:type_name -> fedstore.v1.Collection
-	42, // 43: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
-	43, // 44: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
-	44, // 45: fedstore.v1.ProjectRequest.mirroring:type_name -> fedstore.v1.MirroringOptions
-	35, // 46: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
-	28, // 47: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
-	45, // 48: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
-	43, // 49: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
-	45, // 50: fedstore.v1.ProjectResponse.warnings:type_name -> fedstore.v1.FileFailure
-	46, // 51: fedstore.v1.ProjectResponse.item_counts:type_name -> fedstore.v1.ItemCounts
-	36, // 52: fedstore.v1.ProjectResponse.unscanned_collections:type_name -> fedstore.v1.Collection
-	28, // 53: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
-	31, // 54: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
-	4,  // 55: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
-	2,  // 56: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
-	8,  // 57: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
-	12, // 58: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
-	18, // 59: fedstore.v1.Catalog.GetTotals:input_type -> fedstore.v1.TotalsRequest
-	7,  // 60: fedstore.v1.Catalog.ResolveLinkChain:input_type -> fedstore.v1.ResolveLinkChainRequest
-	16, // 61: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
-	47, // 62: fedstore.v1.Catalog.LocateRanges:input_type -> fedstore.v1.LocateRangesRequest
-	21, // 63: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
-	23, // 64: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
-	23, // 65: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
-	23, // 66: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
-	23, // 67: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
-	23, // 68: fedstore.v1.Catalog.StreamAddItems:input_type -> fedstore.v1.ProjectRequest
-	23, // 69: fedstore.v1.Catalog.StreamRemoveItems:input_type -> fedstore.v1.ProjectRequest
-	23, // 70: fedstore.v1.Catalog.StreamUpdateItems:input_type -> fedstore.v1.ProjectRequest
-	23, // 71: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
-	23, // 72: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
-	23, // 73: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
-	25, // 74: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
-	25, // 75: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
-	48, // 76: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
-	48, // 77: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
-	5,  // 78: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
-	6,  // 79: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
-	9,  // 80: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
-	15, // 81: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
-	20, // 82: fedstore.v1.Catalog.GetTotals:output_type -> fedstore.v1.TotalsPage
-	49, // 83: fedstore.v1.Catalog.ResolveLinkChain:output_type -> fedstore.v1.ResolvedLink
-	17, // 84: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
-	50, // 85: fedstore.v1.Catalog.LocateRanges:output_type -> fedstore.v1.LocateRangesResponse
-	22, // 86: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
-	24, // 87: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
-	24, // 88: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
-	24, // 89: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
-	24, // 90: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
-	24, // 91: fedstore.v1.Catalog.StreamAddItems:output_type -> fedstore.v1.ProjectResponse
-	24, // 92: fedstore.v1.Catalog.StreamRemoveItems:output_type -> fedstore.v1.ProjectResponse
-	24, // 93: fedstore.v1.Catalog.StreamUpdateItems:output_type -> fedstore.v1.ProjectResponse
-	24, // 94: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
-	24, // 95: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
-	24, // 96: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
-	26, // 97: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
-	26, // 98: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
-	51, // 99: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
-	51, // 100: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
-	78, // [78:101] is the sub-list for method output_type
-	55, // [55:78] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	32, // 17: fedstore.v1.StatReply.failure:type_name -> fedstore.v1.Failure
+	12, // 18: fedstore.v1.ListingVersion.collection:type_name -> fedstore.v1.CollectionVersion
+	2,  // 19: fedstore.v1.ListRequest.consistency:type_name -> fedstore.v1.Consistency
+	11, // 20: fedstore.v1.ListRequest.version:type_name -> fedstore.v1.ListingVersion
+	14, // 21: fedstore.v1.ListRequest.prefilter:type_name -> fedstore.v1.ListPrefilter
+	32, // 22: fedstore.v1.RegionCheck.failure:type_name -> fedstore.v1.Failure
+	3,  // 23: fedstore.v1.ListPage.entries:type_name -> fedstore.v1.Entry
+	15, // 24: fedstore.v1.ListPage.region_check:type_name -> fedstore.v1.RegionCheck
+	11, // 25: fedstore.v1.ListPage.version:type_name -> fedstore.v1.ListingVersion
+	11, // 26: fedstore.v1.ResolveFetchRequest.version:type_name -> fedstore.v1.ListingVersion
+	3,  // 27: fedstore.v1.FetchPage.entries:type_name -> fedstore.v1.Entry
+	37, // 28: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
+	39, // 29: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
+	40, // 30: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
+	40, // 31: fedstore.v1.FetchPage.other_key_epochs:type_name -> fedstore.v1.KeyEpoch
+	11, // 32: fedstore.v1.FetchPage.version:type_name -> fedstore.v1.ListingVersion
+	2,  // 33: fedstore.v1.TotalsRequest.consistency:type_name -> fedstore.v1.Consistency
+	11, // 34: fedstore.v1.TotalsRequest.version:type_name -> fedstore.v1.ListingVersion
+	20, // 35: fedstore.v1.TotalsPage.totals:type_name -> fedstore.v1.Totals
+	11, // 36: fedstore.v1.TotalsPage.version:type_name -> fedstore.v1.ListingVersion
+	41, // 37: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
+	1,  // 38: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
+	30, // 39: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
+	42, // 40: fedstore.v1.AuthorizeRequest.key_ranges:type_name -> fedstore.v1.KeyRange
+	28, // 41: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
+	39, // 42: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
+	37, // 43: fedstore.v1.AuthorizeResponse.collections:type_name -> fedstore.v1.Collection
+	43, // 44: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
+	44, // 45: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
+	45, // 46: fedstore.v1.ProjectRequest.mirroring:type_name -> fedstore.v1.MirroringOptions
+	36, // 47: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
+	29, // 48: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
+	46, // 49: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
+	44, // 50: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
+	46, // 51: fedstore.v1.ProjectResponse.warnings:type_name -> fedstore.v1.FileFailure
+	47, // 52: fedstore.v1.ProjectResponse.item_counts:type_name -> fedstore.v1.ItemCounts
+	37, // 53: fedstore.v1.ProjectResponse.unscanned_collections:type_name -> fedstore.v1.Collection
+	29, // 54: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
+	32, // 55: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
+	4,  // 56: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
+	2,  // 57: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
+	8,  // 58: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
+	13, // 59: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
+	19, // 60: fedstore.v1.Catalog.GetTotals:input_type -> fedstore.v1.TotalsRequest
+	7,  // 61: fedstore.v1.Catalog.ResolveLinkChain:input_type -> fedstore.v1.ResolveLinkChainRequest
+	17, // 62: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
+	48, // 63: fedstore.v1.Catalog.LocateRanges:input_type -> fedstore.v1.LocateRangesRequest
+	22, // 64: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
+	24, // 65: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
+	24, // 66: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
+	24, // 67: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
+	24, // 68: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
+	24, // 69: fedstore.v1.Catalog.StreamAddItems:input_type -> fedstore.v1.ProjectRequest
+	24, // 70: fedstore.v1.Catalog.StreamRemoveItems:input_type -> fedstore.v1.ProjectRequest
+	24, // 71: fedstore.v1.Catalog.StreamUpdateItems:input_type -> fedstore.v1.ProjectRequest
+	24, // 72: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
+	24, // 73: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
+	24, // 74: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
+	26, // 75: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
+	26, // 76: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
+	49, // 77: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
+	49, // 78: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
+	5,  // 79: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
+	6,  // 80: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
+	9,  // 81: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
+	16, // 82: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
+	21, // 83: fedstore.v1.Catalog.GetTotals:output_type -> fedstore.v1.TotalsPage
+	50, // 84: fedstore.v1.Catalog.ResolveLinkChain:output_type -> fedstore.v1.ResolvedLink
+	18, // 85: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
+	51, // 86: fedstore.v1.Catalog.LocateRanges:output_type -> fedstore.v1.LocateRangesResponse
+	23, // 87: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
+	25, // 88: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
+	25, // 89: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
+	25, // 90: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
+	25, // 91: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
+	25, // 92: fedstore.v1.Catalog.StreamAddItems:output_type -> fedstore.v1.ProjectResponse
+	25, // 93: fedstore.v1.Catalog.StreamRemoveItems:output_type -> fedstore.v1.ProjectResponse
+	25, // 94: fedstore.v1.Catalog.StreamUpdateItems:output_type -> fedstore.v1.ProjectResponse
+	25, // 95: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
+	25, // 96: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
+	25, // 97: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
+	27, // 98: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
+	27, // 99: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
+	52, // 100: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
+	52, // 101: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
+	79, // [79:102] is the sub-list for method output_type
+	56, // [56:79] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_catalog_proto_init() }
@@ -2843,20 +2986,20 @@ func file_fedstore_v1_catalog_proto_init() {
 	file_fedstore_v1_scanning_proto_init()
 	file_fedstore_v1_sharing_proto_init()
 	file_fedstore_v1_catalog_proto_msgTypes[9].OneofWrappers = []any{}
-	file_fedstore_v1_catalog_proto_msgTypes[10].OneofWrappers = []any{}
 	file_fedstore_v1_catalog_proto_msgTypes[11].OneofWrappers = []any{}
-	file_fedstore_v1_catalog_proto_msgTypes[14].OneofWrappers = []any{}
-	file_fedstore_v1_catalog_proto_msgTypes[16].OneofWrappers = []any{}
+	file_fedstore_v1_catalog_proto_msgTypes[12].OneofWrappers = []any{}
+	file_fedstore_v1_catalog_proto_msgTypes[15].OneofWrappers = []any{}
 	file_fedstore_v1_catalog_proto_msgTypes[17].OneofWrappers = []any{}
-	file_fedstore_v1_catalog_proto_msgTypes[21].OneofWrappers = []any{}
+	file_fedstore_v1_catalog_proto_msgTypes[18].OneofWrappers = []any{}
 	file_fedstore_v1_catalog_proto_msgTypes[22].OneofWrappers = []any{}
+	file_fedstore_v1_catalog_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_catalog_proto_rawDesc), len(file_fedstore_v1_catalog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,111 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// ScanPhase is the part that a batch has in a scan of its whole collection.
+type ScanPhase int32
+
+const (
+	ScanPhase_SCAN_PHASE_NONE ScanPhase = 0
+	// The scan is filling an empty index.
+	ScanPhase_SCAN_PHASE_FILLING ScanPhase = 1
+	// With this batch, the index has the result of the whole scan.
+	ScanPhase_SCAN_PHASE_COMPLETE ScanPhase = 2
+)
+
+// Enum value maps for ScanPhase.
+var (
+	ScanPhase_name = map[int32]string{
+		0: "SCAN_PHASE_NONE",
+		1: "SCAN_PHASE_FILLING",
+		2: "SCAN_PHASE_COMPLETE",
+	}
+	ScanPhase_value = map[string]int32{
+		"SCAN_PHASE_NONE":     0,
+		"SCAN_PHASE_FILLING":  1,
+		"SCAN_PHASE_COMPLETE": 2,
+	}
+)
+
+func (x ScanPhase) Enum() *ScanPhase {
+	p := new(ScanPhase)
+	*p = x
+	return p
+}
+
+func (x ScanPhase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ScanPhase) Descriptor() protoreflect.EnumDescriptor {
+	return file_fedstore_v1_index_proto_enumTypes[0].Descriptor()
+}
+
+func (ScanPhase) Type() protoreflect.EnumType {
+	return &file_fedstore_v1_index_proto_enumTypes[0]
+}
+
+func (x ScanPhase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ScanPhase.Descriptor instead.
+func (ScanPhase) EnumDescriptor() ([]byte, []int) {
+	return file_fedstore_v1_index_proto_rawDescGZIP(), []int{0}
+}
+
+// PendingScan is the reason why an index may lack files until a scan of its whole collection has completed.
+type PendingScan int32
+
+const (
+	PendingScan_PENDING_SCAN_NONE     PendingScan = 0
+	PendingScan_PENDING_SCAN_CREATED  PendingScan = 1
+	PendingScan_PENDING_SCAN_RESTORED PendingScan = 2
+	PendingScan_PENDING_SCAN_EMPTIED  PendingScan = 3
+)
+
+// Enum value maps for PendingScan.
+var (
+	PendingScan_name = map[int32]string{
+		0: "PENDING_SCAN_NONE",
+		1: "PENDING_SCAN_CREATED",
+		2: "PENDING_SCAN_RESTORED",
+		3: "PENDING_SCAN_EMPTIED",
+	}
+	PendingScan_value = map[string]int32{
+		"PENDING_SCAN_NONE":     0,
+		"PENDING_SCAN_CREATED":  1,
+		"PENDING_SCAN_RESTORED": 2,
+		"PENDING_SCAN_EMPTIED":  3,
+	}
+)
+
+func (x PendingScan) Enum() *PendingScan {
+	p := new(PendingScan)
+	*p = x
+	return p
+}
+
+func (x PendingScan) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PendingScan) Descriptor() protoreflect.EnumDescriptor {
+	return file_fedstore_v1_index_proto_enumTypes[1].Descriptor()
+}
+
+func (PendingScan) Type() protoreflect.EnumType {
+	return &file_fedstore_v1_index_proto_enumTypes[1]
+}
+
+func (x PendingScan) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PendingScan.Descriptor instead.
+func (PendingScan) EnumDescriptor() ([]byte, []int) {
+	return file_fedstore_v1_index_proto_rawDescGZIP(), []int{1}
+}
+
 // IndexCommand is one entry of an index shard.
 type IndexCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -319,7 +424,8 @@ type IndexChanges struct {
 	LinkTargets   []*LinkTarget `protobuf:"bytes,200,rep,name=link_targets,json=linkTargets,proto3" json:"link_targets,omitempty"`
 	MoveCount     uint64        `protobuf:"varint,40,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
 	// The ascending indexes of the changes whose paths have an archived version. The shard remembers their last hashes.
-	ArchivedChangeIndexes []uint32 `protobuf:"varint,500,rep,packed,name=archived_change_indexes,json=archivedChangeIndexes,proto3" json:"archived_change_indexes,omitempty"`
+	ArchivedChangeIndexes []uint32  `protobuf:"varint,500,rep,packed,name=archived_change_indexes,json=archivedChangeIndexes,proto3" json:"archived_change_indexes,omitempty"`
+	ScanPhase             ScanPhase `protobuf:"varint,520,opt,name=scan_phase,json=scanPhase,proto3,enum=fedstore.v1.ScanPhase" json:"scan_phase,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -415,6 +521,13 @@ func (x *IndexChanges) GetArchivedChangeIndexes() []uint32 {
 		return x.ArchivedChangeIndexes
 	}
 	return nil
+}
+
+func (x *IndexChanges) GetScanPhase() ScanPhase {
+	if x != nil {
+		return x.ScanPhase
+	}
+	return ScanPhase_SCAN_PHASE_NONE
 }
 
 // IndexRun selects the entries within prefix whose paths are in [start, end).
@@ -1048,7 +1161,7 @@ const file_fedstore_v1_index_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12!\n" +
 	"\fpublisher_id\x18\x03 \x01(\x04R\vpublisherId\x12#\n" +
 	"\n" +
-	"move_count\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x04R\tmoveCount\"\xf8\x02\n" +
+	"move_count\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x04R\tmoveCount\"\xb6\x03\n" +
 	"\fIndexChanges\x12!\n" +
 	"\fpublisher_id\x18\x01 \x01(\x04R\vpublisherId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1059,7 +1172,9 @@ const file_fedstore_v1_index_proto_rawDesc = "" +
 	"\flink_targets\x18\xc8\x01 \x03(\v2\x17.fedstore.v1.LinkTargetB\x04\x88\xb5\x18\x04R\vlinkTargets\x12#\n" +
 	"\n" +
 	"move_count\x18( \x01(\x04B\x04\x88\xb5\x18\x04R\tmoveCount\x12=\n" +
-	"\x17archived_change_indexes\x18\xf4\x03 \x03(\rB\x04\x88\xb5\x18\x05R\x15archivedChangeIndexes\"x\n" +
+	"\x17archived_change_indexes\x18\xf4\x03 \x03(\rB\x04\x88\xb5\x18\x05R\x15archivedChangeIndexes\x12<\n" +
+	"\n" +
+	"scan_phase\x18\x88\x04 \x01(\x0e2\x16.fedstore.v1.ScanPhaseB\x04\x88\xb5\x18\x05R\tscanPhase\"x\n" +
 	"\bIndexRun\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -1107,7 +1222,16 @@ const file_fedstore_v1_index_proto_rawDesc = "" +
 	"read_index\x18\x04 \x01(\x04R\treadIndex\"_\n" +
 	"\x0fIndexLinkRecord\x12/\n" +
 	"\x06target\x18\x01 \x01(\v2\x17.fedstore.v1.LinkTargetR\x06target\x12\x1b\n" +
-	"\tlog_index\x18\x02 \x01(\x04R\blogIndexB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex*Q\n" +
+	"\tScanPhase\x12\x13\n" +
+	"\x0fSCAN_PHASE_NONE\x10\x00\x12\x16\n" +
+	"\x12SCAN_PHASE_FILLING\x10\x01\x12\x17\n" +
+	"\x13SCAN_PHASE_COMPLETE\x10\x02*s\n" +
+	"\vPendingScan\x12\x15\n" +
+	"\x11PENDING_SCAN_NONE\x10\x00\x12\x18\n" +
+	"\x14PENDING_SCAN_CREATED\x10\x01\x12\x19\n" +
+	"\x15PENDING_SCAN_RESTORED\x10\x02\x12\x18\n" +
+	"\x14PENDING_SCAN_EMPTIED\x10\x03B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_index_proto_rawDescOnce sync.Once
@@ -1121,45 +1245,49 @@ func file_fedstore_v1_index_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_index_proto_rawDescData
 }
 
+var file_fedstore_v1_index_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_fedstore_v1_index_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_fedstore_v1_index_proto_goTypes = []any{
-	(*IndexCommand)(nil),         // 0: fedstore.v1.IndexCommand
-	(*IndexPublisherState)(nil),  // 1: fedstore.v1.IndexPublisherState
-	(*IndexIncarnation)(nil),     // 2: fedstore.v1.IndexIncarnation
-	(*IndexChanges)(nil),         // 3: fedstore.v1.IndexChanges
-	(*IndexRun)(nil),             // 4: fedstore.v1.IndexRun
-	(*IndexStage)(nil),           // 5: fedstore.v1.IndexStage
-	(*IndexStageResult)(nil),     // 6: fedstore.v1.IndexStageResult
-	(*IndexPruneMark)(nil),       // 7: fedstore.v1.IndexPruneMark
-	(*IndexPruning)(nil),         // 8: fedstore.v1.IndexPruning
-	(*IndexLinkTargets)(nil),     // 9: fedstore.v1.IndexLinkTargets
-	(*IndexLinkRecord)(nil),      // 10: fedstore.v1.IndexLinkRecord
-	nil,                          // 11: fedstore.v1.IndexPublisherState.IncarnationsEntry
-	(*IndexStageResult_Run)(nil), // 12: fedstore.v1.IndexStageResult.Run
-	(*IndexPruning_Item)(nil),    // 13: fedstore.v1.IndexPruning.Item
-	(*LinkTarget)(nil),           // 14: fedstore.v1.LinkTarget
-	(*FileVersion)(nil),          // 15: fedstore.v1.FileVersion
+	(ScanPhase)(0),               // 0: fedstore.v1.ScanPhase
+	(PendingScan)(0),             // 1: fedstore.v1.PendingScan
+	(*IndexCommand)(nil),         // 2: fedstore.v1.IndexCommand
+	(*IndexPublisherState)(nil),  // 3: fedstore.v1.IndexPublisherState
+	(*IndexIncarnation)(nil),     // 4: fedstore.v1.IndexIncarnation
+	(*IndexChanges)(nil),         // 5: fedstore.v1.IndexChanges
+	(*IndexRun)(nil),             // 6: fedstore.v1.IndexRun
+	(*IndexStage)(nil),           // 7: fedstore.v1.IndexStage
+	(*IndexStageResult)(nil),     // 8: fedstore.v1.IndexStageResult
+	(*IndexPruneMark)(nil),       // 9: fedstore.v1.IndexPruneMark
+	(*IndexPruning)(nil),         // 10: fedstore.v1.IndexPruning
+	(*IndexLinkTargets)(nil),     // 11: fedstore.v1.IndexLinkTargets
+	(*IndexLinkRecord)(nil),      // 12: fedstore.v1.IndexLinkRecord
+	nil,                          // 13: fedstore.v1.IndexPublisherState.IncarnationsEntry
+	(*IndexStageResult_Run)(nil), // 14: fedstore.v1.IndexStageResult.Run
+	(*IndexPruning_Item)(nil),    // 15: fedstore.v1.IndexPruning.Item
+	(*LinkTarget)(nil),           // 16: fedstore.v1.LinkTarget
+	(*FileVersion)(nil),          // 17: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_index_proto_depIdxs = []int32{
-	3,  // 0: fedstore.v1.IndexCommand.apply_changes:type_name -> fedstore.v1.IndexChanges
-	2,  // 1: fedstore.v1.IndexCommand.clear_collection:type_name -> fedstore.v1.IndexIncarnation
-	5,  // 2: fedstore.v1.IndexCommand.stage_items:type_name -> fedstore.v1.IndexStage
-	8,  // 3: fedstore.v1.IndexCommand.prune_items:type_name -> fedstore.v1.IndexPruning
-	9,  // 4: fedstore.v1.IndexCommand.change_link_targets:type_name -> fedstore.v1.IndexLinkTargets
-	11, // 5: fedstore.v1.IndexPublisherState.incarnations:type_name -> fedstore.v1.IndexPublisherState.IncarnationsEntry
-	14, // 6: fedstore.v1.IndexChanges.link_targets:type_name -> fedstore.v1.LinkTarget
-	4,  // 7: fedstore.v1.IndexStage.runs:type_name -> fedstore.v1.IndexRun
-	15, // 8: fedstore.v1.IndexStage.files:type_name -> fedstore.v1.FileVersion
-	12, // 9: fedstore.v1.IndexStageResult.runs:type_name -> fedstore.v1.IndexStageResult.Run
-	7,  // 10: fedstore.v1.IndexPruning.mark:type_name -> fedstore.v1.IndexPruneMark
-	13, // 11: fedstore.v1.IndexPruning.items:type_name -> fedstore.v1.IndexPruning.Item
-	14, // 12: fedstore.v1.IndexLinkTargets.targets:type_name -> fedstore.v1.LinkTarget
-	14, // 13: fedstore.v1.IndexLinkRecord.target:type_name -> fedstore.v1.LinkTarget
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	5,  // 0: fedstore.v1.IndexCommand.apply_changes:type_name -> fedstore.v1.IndexChanges
+	4,  // 1: fedstore.v1.IndexCommand.clear_collection:type_name -> fedstore.v1.IndexIncarnation
+	7,  // 2: fedstore.v1.IndexCommand.stage_items:type_name -> fedstore.v1.IndexStage
+	10, // 3: fedstore.v1.IndexCommand.prune_items:type_name -> fedstore.v1.IndexPruning
+	11, // 4: fedstore.v1.IndexCommand.change_link_targets:type_name -> fedstore.v1.IndexLinkTargets
+	13, // 5: fedstore.v1.IndexPublisherState.incarnations:type_name -> fedstore.v1.IndexPublisherState.IncarnationsEntry
+	16, // 6: fedstore.v1.IndexChanges.link_targets:type_name -> fedstore.v1.LinkTarget
+	0,  // 7: fedstore.v1.IndexChanges.scan_phase:type_name -> fedstore.v1.ScanPhase
+	6,  // 8: fedstore.v1.IndexStage.runs:type_name -> fedstore.v1.IndexRun
+	17, // 9: fedstore.v1.IndexStage.files:type_name -> fedstore.v1.FileVersion
+	14, // 10: fedstore.v1.IndexStageResult.runs:type_name -> fedstore.v1.IndexStageResult.Run
+	9,  // 11: fedstore.v1.IndexPruning.mark:type_name -> fedstore.v1.IndexPruneMark
+	15, // 12: fedstore.v1.IndexPruning.items:type_name -> fedstore.v1.IndexPruning.Item
+	16, // 13: fedstore.v1.IndexLinkTargets.targets:type_name -> fedstore.v1.LinkTarget
+	16, // 14: fedstore.v1.IndexLinkRecord.target:type_name -> fedstore.v1.LinkTarget
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_index_proto_init() }
@@ -1184,13 +1312,14 @@ func file_fedstore_v1_index_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_index_proto_rawDesc), len(file_fedstore_v1_index_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      2,
 			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_fedstore_v1_index_proto_goTypes,
 		DependencyIndexes: file_fedstore_v1_index_proto_depIdxs,
+		EnumInfos:         file_fedstore_v1_index_proto_enumTypes,
 		MessageInfos:      file_fedstore_v1_index_proto_msgTypes,
 	}.Build()
 	File_fedstore_v1_index_proto = out.File

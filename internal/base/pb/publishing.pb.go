@@ -342,8 +342,10 @@ type ChangeBatch struct {
 	// If set, the batch's command has read the access group linearizably at this index, at most 2 s before the batch was
 	// made. A core that has applied it needs no read of its own.
 	ConfirmedAccessIndex uint64 `protobuf:"varint,90,opt,name=confirmed_access_index,json=confirmedAccessIndex,proto3" json:"confirmed_access_index,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Agents before federation version 5 omit it, and each of their batches counts as SCAN_PHASE_COMPLETE.
+	ScanPhase     *ScanPhase `protobuf:"varint,520,opt,name=scan_phase,json=scanPhase,proto3,enum=fedstore.v1.ScanPhase,oneof" json:"scan_phase,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeBatch) Reset() {
@@ -439,6 +441,13 @@ func (x *ChangeBatch) GetConfirmedAccessIndex() uint64 {
 	return 0
 }
 
+func (x *ChangeBatch) GetScanPhase() ScanPhase {
+	if x != nil && x.ScanPhase != nil {
+		return *x.ScanPhase
+	}
+	return ScanPhase_SCAN_PHASE_NONE
+}
+
 type ChangeAcknowledgement struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -504,7 +513,7 @@ var File_fedstore_v1_publishing_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_publishing_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/publishing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1ffedstore/v1/site_registry.proto\x1a\x16fedstore/v1/link.proto\x1a\x19fedstore/v1/sharing.proto\"\xb6\x01\n" +
+	"\x1cfedstore/v1/publishing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x17fedstore/v1/index.proto\x1a\x1ffedstore/v1/site_registry.proto\x1a\x16fedstore/v1/link.proto\x1a\x19fedstore/v1/sharing.proto\"\xb6\x01\n" +
 	"\x19RegisterCollectionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1a\n" +
@@ -533,7 +542,7 @@ const file_fedstore_v1_publishing_proto_rawDesc = "" +
 	"\x14registration_indexes\x18\a \x03(\v28.fedstore.v1.BeginEpochResponse.RegistrationIndexesEntryR\x13registrationIndexes\x1aF\n" +
 	"\x18RegistrationIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x82\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xce\x03\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
@@ -544,8 +553,11 @@ const file_fedstore_v1_publishing_proto_rawDesc = "" +
 	"\flink_targets\x18\xc8\x01 \x03(\v2\x17.fedstore.v1.LinkTargetR\vlinkTargets\x12\x1d\n" +
 	"\n" +
 	"move_count\x18( \x01(\x04R\tmoveCount\x124\n" +
-	"\x16confirmed_access_index\x18Z \x01(\x04R\x14confirmedAccessIndexB\x0e\n" +
-	"\f_incarnation\"\x89\x01\n" +
+	"\x16confirmed_access_index\x18Z \x01(\x04R\x14confirmedAccessIndex\x12;\n" +
+	"\n" +
+	"scan_phase\x18\x88\x04 \x01(\x0e2\x16.fedstore.v1.ScanPhaseH\x01R\tscanPhase\x88\x01\x01B\x0e\n" +
+	"\f_incarnationB\r\n" +
+	"\v_scan_phase\"\x89\x01\n" +
 	"\x15ChangeAcknowledgement\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x121\n" +
 	"\bposition\x18\x02 \x01(\v2\x15.fedstore.v1.PositionR\bposition\x12!\n" +
@@ -583,6 +595,7 @@ var file_fedstore_v1_publishing_proto_goTypes = []any{
 	(*Publisher)(nil),                  // 9: fedstore.v1.Publisher
 	(*FileVersion)(nil),                // 10: fedstore.v1.FileVersion
 	(*LinkTarget)(nil),                 // 11: fedstore.v1.LinkTarget
+	(ScanPhase)(0),                     // 12: fedstore.v1.ScanPhase
 }
 var file_fedstore_v1_publishing_proto_depIdxs = []int32{
 	7,  // 0: fedstore.v1.RegisterCollectionResponse.collection:type_name -> fedstore.v1.Collection
@@ -592,18 +605,19 @@ var file_fedstore_v1_publishing_proto_depIdxs = []int32{
 	6,  // 4: fedstore.v1.BeginEpochResponse.registration_indexes:type_name -> fedstore.v1.BeginEpochResponse.RegistrationIndexesEntry
 	10, // 5: fedstore.v1.ChangeBatch.files:type_name -> fedstore.v1.FileVersion
 	11, // 6: fedstore.v1.ChangeBatch.link_targets:type_name -> fedstore.v1.LinkTarget
-	8,  // 7: fedstore.v1.ChangeAcknowledgement.position:type_name -> fedstore.v1.Position
-	0,  // 8: fedstore.v1.Publishing.RegisterCollection:input_type -> fedstore.v1.RegisterCollectionRequest
-	2,  // 9: fedstore.v1.Publishing.BeginEpoch:input_type -> fedstore.v1.BeginEpochRequest
-	4,  // 10: fedstore.v1.Publishing.PublishChanges:input_type -> fedstore.v1.ChangeBatch
-	1,  // 11: fedstore.v1.Publishing.RegisterCollection:output_type -> fedstore.v1.RegisterCollectionResponse
-	3,  // 12: fedstore.v1.Publishing.BeginEpoch:output_type -> fedstore.v1.BeginEpochResponse
-	5,  // 13: fedstore.v1.Publishing.PublishChanges:output_type -> fedstore.v1.ChangeAcknowledgement
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	12, // 7: fedstore.v1.ChangeBatch.scan_phase:type_name -> fedstore.v1.ScanPhase
+	8,  // 8: fedstore.v1.ChangeAcknowledgement.position:type_name -> fedstore.v1.Position
+	0,  // 9: fedstore.v1.Publishing.RegisterCollection:input_type -> fedstore.v1.RegisterCollectionRequest
+	2,  // 10: fedstore.v1.Publishing.BeginEpoch:input_type -> fedstore.v1.BeginEpochRequest
+	4,  // 11: fedstore.v1.Publishing.PublishChanges:input_type -> fedstore.v1.ChangeBatch
+	1,  // 12: fedstore.v1.Publishing.RegisterCollection:output_type -> fedstore.v1.RegisterCollectionResponse
+	3,  // 13: fedstore.v1.Publishing.BeginEpoch:output_type -> fedstore.v1.BeginEpochResponse
+	5,  // 14: fedstore.v1.Publishing.PublishChanges:output_type -> fedstore.v1.ChangeAcknowledgement
+	12, // [12:15] is the sub-list for method output_type
+	9,  // [9:12] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_publishing_proto_init() }
@@ -612,6 +626,7 @@ func file_fedstore_v1_publishing_proto_init() {
 		return
 	}
 	file_fedstore_v1_common_proto_init()
+	file_fedstore_v1_index_proto_init()
 	file_fedstore_v1_site_registry_proto_init()
 	file_fedstore_v1_link_proto_init()
 	file_fedstore_v1_sharing_proto_init()
