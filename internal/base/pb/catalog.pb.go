@@ -206,8 +206,8 @@ type Entry struct {
 	IsPinned bool `protobuf:"varint,52,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
 	// Only with is_for_protect, for a superseded version whose copy is not lost.
 	PinKind PinKind `protobuf:"varint,53,opt,name=pin_kind,json=pinKind,proto3,enum=fedstore.v1.PinKind" json:"pin_kind,omitempty"`
-	// Only with is_for_protect: the copy is kept and not lost, but no protect has reported it as saved.
-	// In ResolveFetch: the copy is left over from an unfinished protect.
+	// The copy is kept and not lost, but no protect has reported it as saved.
+	// In ResolveFetch also: the copy is left over from an unfinished protect.
 	IsUnverified bool `protobuf:"varint,54,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
 	// Only with marks_chain_links: the project has this symbolic link only for the chain of another.
 	IsChainLink bool `protobuf:"varint,55,opt,name=is_chain_link,json=isChainLink,proto3" json:"is_chain_link,omitempty"`
@@ -1457,8 +1457,10 @@ type ResolveFetchRequest struct {
 	ChecksUnstable bool `protobuf:"varint,320,opt,name=checks_unstable,json=checksUnstable,proto3" json:"checks_unstable,omitempty"`
 	// As in ListRequest. Also sets FetchPage.may_miss_renames.
 	RequiresScannedIndex bool `protobuf:"varint,520,opt,name=requires_scanned_index,json=requiresScannedIndex,proto3" json:"requires_scanned_index,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Each entry has what copystate.ClassifyEntry reads, as in a listing. That costs a scan of the snapshots' entries.
+	IncludesCopyState bool `protobuf:"varint,560,opt,name=includes_copy_state,json=includesCopyState,proto3" json:"includes_copy_state,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ResolveFetchRequest) Reset() {
@@ -1564,6 +1566,13 @@ func (x *ResolveFetchRequest) GetChecksUnstable() bool {
 func (x *ResolveFetchRequest) GetRequiresScannedIndex() bool {
 	if x != nil {
 		return x.RequiresScannedIndex
+	}
+	return false
+}
+
+func (x *ResolveFetchRequest) GetIncludesCopyState() bool {
+	if x != nil {
+		return x.IncludesCopyState
 	}
 	return false
 }
@@ -1773,7 +1782,9 @@ type Totals struct {
 	// For a collection's current files, and only for its owner: the sizes of all other versions that have a copy.
 	HistoryBytes uint64 `protobuf:"varint,7,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
 	// Likewise: the allocated bytes of its fragments. A subtree gets a share in proportion to the sizes of its copies.
-	StoredBytes   *uint64 `protobuf:"varint,8,opt,name=stored_bytes,json=storedBytes,proto3,oneof" json:"stored_bytes,omitempty"`
+	StoredBytes *uint64 `protobuf:"varint,8,opt,name=stored_bytes,json=storedBytes,proto3,oneof" json:"stored_bytes,omitempty"`
+	// The files whose copies are lost.
+	LostFileCount uint64 `protobuf:"varint,560,opt,name=lost_file_count,json=lostFileCount,proto3" json:"lost_file_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1860,6 +1871,13 @@ func (x *Totals) GetHistoryBytes() uint64 {
 func (x *Totals) GetStoredBytes() uint64 {
 	if x != nil && x.StoredBytes != nil {
 		return *x.StoredBytes
+	}
+	return 0
+}
+
+func (x *Totals) GetLostFileCount() uint64 {
+	if x != nil {
+		return x.LostFileCount
 	}
 	return 0
 }
@@ -2413,7 +2431,9 @@ type ChangeNameRequest struct {
 	// Random; equal in retries.
 	RequestId []byte `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// For TransferName: NAME@SITE.
-	NewOwner      string `protobuf:"bytes,3,opt,name=new_owner,json=newOwner,proto3" json:"new_owner,omitempty"`
+	NewOwner string `protobuf:"bytes,3,opt,name=new_owner,json=newOwner,proto3" json:"new_owner,omitempty"`
+	// For DeleteProject: the project may be frozen.
+	AllowsFrozen  bool `protobuf:"varint,560,opt,name=allows_frozen,json=allowsFrozen,proto3" json:"allows_frozen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2467,6 +2487,13 @@ func (x *ChangeNameRequest) GetNewOwner() string {
 		return x.NewOwner
 	}
 	return ""
+}
+
+func (x *ChangeNameRequest) GetAllowsFrozen() bool {
+	if x != nil {
+		return x.AllowsFrozen
+	}
+	return false
 }
 
 type ChangeNameResponse struct {
@@ -2645,7 +2672,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x12!\n" +
 	"\fresume_after\x18\x03 \x01(\fR\vresumeAfter\x12;\n" +
 	"\fregion_check\x18\x04 \x01(\v2\x18.fedstore.v1.RegionCheckR\vregionCheck\x125\n" +
-	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\xda\x03\n" +
+	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\x8b\x04\n" +
 	"\x13ResolveFetchRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1f\n" +
@@ -2659,7 +2686,8 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x0eselected_paths\x18G \x03(\fR\rselectedPaths\x122\n" +
 	"\x15requires_regular_file\x18H \x01(\bR\x13requiresRegularFile\x12(\n" +
 	"\x0fchecks_unstable\x18\xc0\x02 \x01(\bR\x0echecksUnstable\x125\n" +
-	"\x16requires_scanned_index\x18\x88\x04 \x01(\bR\x14requiresScannedIndexB\x0e\n" +
+	"\x16requires_scanned_index\x18\x88\x04 \x01(\bR\x14requiresScannedIndex\x12/\n" +
+	"\x13includes_copy_state\x18\xb0\x04 \x01(\bR\x11includesCopyStateB\x0e\n" +
 	"\f_snapshot_id\"\xfa\x02\n" +
 	"\tFetchPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.fedstore.v1.EntryR\aentries\x129\n" +
@@ -2678,7 +2706,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"snapshotId\x88\x01\x01\x125\n" +
 	"\aversion\x18\x06 \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\x122\n" +
 	"\x15includes_stored_bytes\x18\a \x01(\bR\x13includesStoredBytesB\x0e\n" +
-	"\f_snapshot_id\"\xd0\x02\n" +
+	"\f_snapshot_id\"\xf9\x02\n" +
 	"\x06Totals\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1f\n" +
@@ -2689,7 +2717,8 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x13archived_file_count\x18\x05 \x01(\x04R\x11archivedFileCount\x12%\n" +
 	"\x0earchived_bytes\x18\x06 \x01(\x04R\rarchivedBytes\x12#\n" +
 	"\rhistory_bytes\x18\a \x01(\x04R\fhistoryBytes\x12&\n" +
-	"\fstored_bytes\x18\b \x01(\x04H\x00R\vstoredBytes\x88\x01\x01B\x0f\n" +
+	"\fstored_bytes\x18\b \x01(\x04H\x00R\vstoredBytes\x88\x01\x01\x12'\n" +
+	"\x0flost_file_count\x18\xb0\x04 \x01(\x04R\rlostFileCountB\x0f\n" +
 	"\r_stored_bytes\"\x93\x01\n" +
 	"\n" +
 	"TotalsPage\x12+\n" +
@@ -2750,12 +2779,13 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x15unscanned_collections\x18S \x03(\v2\x17.fedstore.v1.CollectionR\x14unscannedCollections\x12%\n" +
 	"\x0eretaining_tags\x18T \x03(\tR\rretainingTags\x12!\n" +
 	"\fstall_reason\x18U \x01(\tR\vstallReasonB\x14\n" +
-	"\x12_was_never_granted\"c\n" +
+	"\x12_was_never_granted\"\x89\x01\n" +
 	"\x11ChangeNameRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\fR\trequestId\x12\x1b\n" +
-	"\tnew_owner\x18\x03 \x01(\tR\bnewOwner\"I\n" +
+	"\tnew_owner\x18\x03 \x01(\tR\bnewOwner\x12$\n" +
+	"\rallows_frozen\x18\xb0\x04 \x01(\bR\fallowsFrozen\"I\n" +
 	"\x12ChangeNameResponse\x123\n" +
 	"\tpositions\x18\x01 \x03(\v2\x15.fedstore.v1.PositionR\tpositions*S\n" +
 	"\x06Change\x12\x0f\n" +

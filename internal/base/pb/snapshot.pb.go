@@ -802,8 +802,10 @@ type PruneRules struct {
 	// Days and months are those of UTC.
 	KeepDailyCount   uint32 `protobuf:"varint,2,opt,name=keep_daily_count,json=keepDailyCount,proto3" json:"keep_daily_count,omitempty"`
 	KeepMonthlyCount uint32 `protobuf:"varint,3,opt,name=keep_monthly_count,json=keepMonthlyCount,proto3" json:"keep_monthly_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set by the proposer: the snapshots with the last saved version of a file that the last snapshot records as missing.
+	KeptSnapshotIds []uint64 `protobuf:"varint,560,rep,packed,name=kept_snapshot_ids,json=keptSnapshotIds,proto3" json:"kept_snapshot_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PruneRules) Reset() {
@@ -855,6 +857,13 @@ func (x *PruneRules) GetKeepMonthlyCount() uint32 {
 		return x.KeepMonthlyCount
 	}
 	return 0
+}
+
+func (x *PruneRules) GetKeptSnapshotIds() []uint64 {
+	if x != nil {
+		return x.KeptSnapshotIds
+	}
+	return nil
 }
 
 type PruneSnapshotsCommand struct {
@@ -2230,9 +2239,11 @@ type SnapshotPage struct {
 	// Set in the first page of a prune that is not a dry run.
 	Position *Position `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
 	// For a prune or its dry run. Each precedes its snapshot.
-	PruneEffects  []*PruneEffect `protobuf:"bytes,240,rep,name=prune_effects,json=pruneEffects,proto3" json:"prune_effects,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PruneEffects []*PruneEffect `protobuf:"bytes,240,rep,name=prune_effects,json=pruneEffects,proto3" json:"prune_effects,omitempty"`
+	// The files whose copies are lost, by the ID of each snapshot of this page that has any.
+	LostFileCounts map[uint64]uint64 `protobuf:"bytes,560,rep,name=lost_file_counts,json=lostFileCounts,proto3" json:"lost_file_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SnapshotPage) Reset() {
@@ -2282,6 +2293,13 @@ func (x *SnapshotPage) GetPosition() *Position {
 func (x *SnapshotPage) GetPruneEffects() []*PruneEffect {
 	if x != nil {
 		return x.PruneEffects
+	}
+	return nil
+}
+
+func (x *SnapshotPage) GetLostFileCounts() map[uint64]uint64 {
+	if x != nil {
+		return x.LostFileCounts
 	}
 	return nil
 }
@@ -2359,12 +2377,13 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\x0epacked_entries\x18\x02 \x01(\fR\rpackedEntries\x12,\n" +
 	"\x11collection_region\x18\x83\x01 \x01(\tR\x10collectionRegion\x12&\n" +
 	"\vskips_links\x18\x84\x01 \x01(\bB\x04\x88\xb5\x18\x04R\n" +
-	"skipsLinks\"\x8c\x01\n" +
+	"skipsLinks\"\xbf\x01\n" +
 	"\n" +
 	"PruneRules\x12&\n" +
 	"\x0fkeep_last_count\x18\x01 \x01(\rR\rkeepLastCount\x12(\n" +
 	"\x10keep_daily_count\x18\x02 \x01(\rR\x0ekeepDailyCount\x12,\n" +
-	"\x12keep_monthly_count\x18\x03 \x01(\rR\x10keepMonthlyCount\"\xb3\x01\n" +
+	"\x12keep_monthly_count\x18\x03 \x01(\rR\x10keepMonthlyCount\x121\n" +
+	"\x11kept_snapshot_ids\x18\xb0\x04 \x03(\x04B\x04\x88\xb5\x18\x05R\x0fkeptSnapshotIds\"\xb3\x01\n" +
 	"\x15PruneSnapshotsCommand\x12-\n" +
 	"\x05rules\x18\x01 \x01(\v2\x17.fedstore.v1.PruneRulesR\x05rules\x12.\n" +
 	"\x13retention_period_ns\x18\x02 \x01(\x03R\x11retentionPeriodNs\x12;\n" +
@@ -2486,11 +2505,15 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\x12pinned_file_counts\x18\x03 \x03(\v2..fedstore.v1.PruneEffect.PinnedFileCountsEntryR\x10pinnedFileCounts\x1aC\n" +
 	"\x15PinnedFileCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb6\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd3\x02\n" +
 	"\fSnapshotPage\x123\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x15.fedstore.v1.SnapshotR\tsnapshots\x121\n" +
 	"\bposition\x18\x02 \x01(\v2\x15.fedstore.v1.PositionR\bposition\x12>\n" +
-	"\rprune_effects\x18\xf0\x01 \x03(\v2\x18.fedstore.v1.PruneEffectR\fpruneEffects*\x86\x01\n" +
+	"\rprune_effects\x18\xf0\x01 \x03(\v2\x18.fedstore.v1.PruneEffectR\fpruneEffects\x12X\n" +
+	"\x10lost_file_counts\x18\xb0\x04 \x03(\v2-.fedstore.v1.SnapshotPage.LostFileCountsEntryR\x0elostFileCounts\x1aA\n" +
+	"\x13LostFileCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01*\x86\x01\n" +
 	"\x0eSessionPurpose\x12\x18\n" +
 	"\x14SESSION_PURPOSE_BASE\x10\x00\x12\x1c\n" +
 	"\x18SESSION_PURPOSE_SNAPSHOT\x10\x01\x12\x1b\n" +
@@ -2518,7 +2541,7 @@ func file_fedstore_v1_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_fedstore_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_fedstore_v1_snapshot_proto_goTypes = []any{
 	(SessionPurpose)(0),             // 0: fedstore.v1.SessionPurpose
 	(*TreeCounts)(nil),              // 1: fedstore.v1.TreeCounts
@@ -2550,9 +2573,10 @@ var file_fedstore_v1_snapshot_proto_goTypes = []any{
 	(*SnapshotPage)(nil),            // 27: fedstore.v1.SnapshotPage
 	nil,                             // 28: fedstore.v1.TreeCounts.UnstableCountsEntry
 	nil,                             // 29: fedstore.v1.PruneEffect.PinnedFileCountsEntry
-	(*FileVersion)(nil),             // 30: fedstore.v1.FileVersion
-	(*Empty)(nil),                   // 31: fedstore.v1.Empty
-	(*Position)(nil),                // 32: fedstore.v1.Position
+	nil,                             // 30: fedstore.v1.SnapshotPage.LostFileCountsEntry
+	(*FileVersion)(nil),             // 31: fedstore.v1.FileVersion
+	(*Empty)(nil),                   // 32: fedstore.v1.Empty
+	(*Position)(nil),                // 33: fedstore.v1.Position
 }
 var file_fedstore_v1_snapshot_proto_depIdxs = []int32{
 	28, // 0: fedstore.v1.TreeCounts.unstable_counts:type_name -> fedstore.v1.TreeCounts.UnstableCountsEntry
@@ -2560,48 +2584,49 @@ var file_fedstore_v1_snapshot_proto_depIdxs = []int32{
 	1,  // 2: fedstore.v1.SnapshotStage.counts:type_name -> fedstore.v1.TreeCounts
 	3,  // 3: fedstore.v1.SnapshotState.open_stage:type_name -> fedstore.v1.SnapshotStage
 	9,  // 4: fedstore.v1.PruneSnapshotsCommand.rules:type_name -> fedstore.v1.PruneRules
-	30, // 5: fedstore.v1.MarkProjectItemsCommand.files:type_name -> fedstore.v1.FileVersion
-	30, // 6: fedstore.v1.ArchiveVersionsCommand.files:type_name -> fedstore.v1.FileVersion
+	31, // 5: fedstore.v1.MarkProjectItemsCommand.files:type_name -> fedstore.v1.FileVersion
+	31, // 6: fedstore.v1.ArchiveVersionsCommand.files:type_name -> fedstore.v1.FileVersion
 	6,  // 7: fedstore.v1.SnapshotCommand.open_stage:type_name -> fedstore.v1.OpenStageRequest
 	8,  // 8: fedstore.v1.SnapshotCommand.stage_entries:type_name -> fedstore.v1.StageEntriesCommand
 	10, // 9: fedstore.v1.SnapshotCommand.prune_snapshots:type_name -> fedstore.v1.PruneSnapshotsCommand
-	31, // 10: fedstore.v1.SnapshotCommand.begin_sweep:type_name -> fedstore.v1.Empty
+	32, // 10: fedstore.v1.SnapshotCommand.begin_sweep:type_name -> fedstore.v1.Empty
 	11, // 11: fedstore.v1.SnapshotCommand.sweep_paths:type_name -> fedstore.v1.SweepPathsCommand
 	15, // 12: fedstore.v1.SnapshotCommand.finish_sweep:type_name -> fedstore.v1.FinishSweepCommand
 	12, // 13: fedstore.v1.SnapshotCommand.sweep_blobs:type_name -> fedstore.v1.SweepBlobsCommand
 	13, // 14: fedstore.v1.SnapshotCommand.mark_project_items:type_name -> fedstore.v1.MarkProjectItemsCommand
 	14, // 15: fedstore.v1.SnapshotCommand.archive_versions:type_name -> fedstore.v1.ArchiveVersionsCommand
-	31, // 16: fedstore.v1.SnapshotCommand.undo_prunes:type_name -> fedstore.v1.Empty
+	32, // 16: fedstore.v1.SnapshotCommand.undo_prunes:type_name -> fedstore.v1.Empty
 	7,  // 17: fedstore.v1.SnapshotResult.opened:type_name -> fedstore.v1.OpenStageResponse
 	2,  // 18: fedstore.v1.SnapshotResult.snapshots:type_name -> fedstore.v1.Snapshot
-	32, // 19: fedstore.v1.StageScanRequest.index_position:type_name -> fedstore.v1.Position
+	33, // 19: fedstore.v1.StageScanRequest.index_position:type_name -> fedstore.v1.Position
 	19, // 20: fedstore.v1.StageScanRequest.candidates:type_name -> fedstore.v1.PathList
-	30, // 21: fedstore.v1.StageScanProgress.unsaved_files:type_name -> fedstore.v1.FileVersion
+	31, // 21: fedstore.v1.StageScanProgress.unsaved_files:type_name -> fedstore.v1.FileVersion
 	2,  // 22: fedstore.v1.CommitSnapshotProgress.snapshot:type_name -> fedstore.v1.Snapshot
-	32, // 23: fedstore.v1.CommitSnapshotProgress.position:type_name -> fedstore.v1.Position
+	33, // 23: fedstore.v1.CommitSnapshotProgress.position:type_name -> fedstore.v1.Position
 	1,  // 24: fedstore.v1.CommitSnapshotProgress.degraded:type_name -> fedstore.v1.TreeCounts
 	9,  // 25: fedstore.v1.PruneSnapshotsRequest.rules:type_name -> fedstore.v1.PruneRules
 	29, // 26: fedstore.v1.PruneEffect.pinned_file_counts:type_name -> fedstore.v1.PruneEffect.PinnedFileCountsEntry
 	2,  // 27: fedstore.v1.SnapshotPage.snapshots:type_name -> fedstore.v1.Snapshot
-	32, // 28: fedstore.v1.SnapshotPage.position:type_name -> fedstore.v1.Position
+	33, // 28: fedstore.v1.SnapshotPage.position:type_name -> fedstore.v1.Position
 	26, // 29: fedstore.v1.SnapshotPage.prune_effects:type_name -> fedstore.v1.PruneEffect
-	6,  // 30: fedstore.v1.Snapshots.OpenStage:input_type -> fedstore.v1.OpenStageRequest
-	18, // 31: fedstore.v1.Snapshots.StageScan:input_type -> fedstore.v1.StageScanRequest
-	21, // 32: fedstore.v1.Snapshots.CommitSnapshot:input_type -> fedstore.v1.CommitSnapshotRequest
-	23, // 33: fedstore.v1.Snapshots.ListSnapshots:input_type -> fedstore.v1.ListSnapshotsRequest
-	24, // 34: fedstore.v1.Snapshots.PruneSnapshots:input_type -> fedstore.v1.PruneSnapshotsRequest
-	25, // 35: fedstore.v1.Snapshots.UndoPrunes:input_type -> fedstore.v1.UndoPrunesRequest
-	7,  // 36: fedstore.v1.Snapshots.OpenStage:output_type -> fedstore.v1.OpenStageResponse
-	20, // 37: fedstore.v1.Snapshots.StageScan:output_type -> fedstore.v1.StageScanProgress
-	22, // 38: fedstore.v1.Snapshots.CommitSnapshot:output_type -> fedstore.v1.CommitSnapshotProgress
-	27, // 39: fedstore.v1.Snapshots.ListSnapshots:output_type -> fedstore.v1.SnapshotPage
-	27, // 40: fedstore.v1.Snapshots.PruneSnapshots:output_type -> fedstore.v1.SnapshotPage
-	27, // 41: fedstore.v1.Snapshots.UndoPrunes:output_type -> fedstore.v1.SnapshotPage
-	36, // [36:42] is the sub-list for method output_type
-	30, // [30:36] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	30, // 30: fedstore.v1.SnapshotPage.lost_file_counts:type_name -> fedstore.v1.SnapshotPage.LostFileCountsEntry
+	6,  // 31: fedstore.v1.Snapshots.OpenStage:input_type -> fedstore.v1.OpenStageRequest
+	18, // 32: fedstore.v1.Snapshots.StageScan:input_type -> fedstore.v1.StageScanRequest
+	21, // 33: fedstore.v1.Snapshots.CommitSnapshot:input_type -> fedstore.v1.CommitSnapshotRequest
+	23, // 34: fedstore.v1.Snapshots.ListSnapshots:input_type -> fedstore.v1.ListSnapshotsRequest
+	24, // 35: fedstore.v1.Snapshots.PruneSnapshots:input_type -> fedstore.v1.PruneSnapshotsRequest
+	25, // 36: fedstore.v1.Snapshots.UndoPrunes:input_type -> fedstore.v1.UndoPrunesRequest
+	7,  // 37: fedstore.v1.Snapshots.OpenStage:output_type -> fedstore.v1.OpenStageResponse
+	20, // 38: fedstore.v1.Snapshots.StageScan:output_type -> fedstore.v1.StageScanProgress
+	22, // 39: fedstore.v1.Snapshots.CommitSnapshot:output_type -> fedstore.v1.CommitSnapshotProgress
+	27, // 40: fedstore.v1.Snapshots.ListSnapshots:output_type -> fedstore.v1.SnapshotPage
+	27, // 41: fedstore.v1.Snapshots.PruneSnapshots:output_type -> fedstore.v1.SnapshotPage
+	27, // 42: fedstore.v1.Snapshots.UndoPrunes:output_type -> fedstore.v1.SnapshotPage
+	37, // [37:43] is the sub-list for method output_type
+	31, // [31:37] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_snapshot_proto_init() }
@@ -2630,7 +2655,7 @@ func file_fedstore_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_snapshot_proto_rawDesc), len(file_fedstore_v1_snapshot_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
