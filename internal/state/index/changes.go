@@ -66,6 +66,9 @@ func applyChanges(tx kv.Writer, entry kv.LogEntry, changes *pb.IndexChanges) err
 	if err := advanceIncarnation(tx, &state, changes.CollectionId, changes.Incarnation); err != nil {
 		return err
 	}
+	if err := storeLastHashes(tx, entry, changes); err != nil {
+		return err
+	}
 	err = ScanChanges(changes.PackedChanges, entryPrefix, func(key, value []byte) error {
 		if len(value) == 0 {
 			return tx.Delete(key)

@@ -18,6 +18,7 @@ import (
 // Key prefixes. Integers are 8 bytes, big-endian.
 const (
 	prefixEntry      = 'e' // collection ID, path -> packed version
+	prefixLastHash   = 'h' // collection ID, path -> hash
 	prefixItem       = 'i' // project ID, collection ID, path, 0x00, stage ID -> packed version, or empty for a tombstone
 	prefixLinkTarget = 'l' // collection ID, hash of the link -> IndexLinkRecord
 	prefixLinkMark   = 'L' // collection ID -> the varint of GetLinkMark, or empty

@@ -1,9 +1,11 @@
-// Package archived reads the current tree of a collection: its index, and each archived version with which no entry of
-// the index conflicts. Listings, fetches, new snapshots and projects all use that tree.
+// Package archived reads the current tree of a collection: its index, and each archived version that no other has
+// replaced and with which no entry of the index conflicts.
+// Listings, fetches, new snapshots and projects all use that tree.
 package archived
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"iter"
 
@@ -172,6 +174,45 @@ func (c *Cursor) FindHash(path []byte) ([]byte, error) {
 
 // WalkRun yields the paths within run.
 func (c *Cursor) WalkRun(run *pb.IndexRun) iter.Seq[[]byte] { return index.WalkRun(c, run) }
+
+// WalkRecordedPaths positions the cursor at each entry within scope whose path has an archive record.
+func (c *Cursor) WalkRecordedPaths(scope []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		if c.records == nil {
+			return
+		}
+		for path := range names.WalkSubtree(c.records, scope, nil) {
+			path = bytes.Clone(path)
+			hash, err := c.FindHash(path)
+			if c.err = cmp.Or(c.err, err); c.err != nil || hash != nil && !yield(path) {
+				return
+			}
+		}
+	}
+}
+
+// IsArchived reports whether the tree has an entry at path that would stay without its original. Close reports a failed read.
+func (c *Cursor) IsArchived(path []byte) bool {
+	hash, err := c.FindHash(path)
+	isArchived := hash != nil && c.IsArchiveOnly()
+	if hash != nil && err == nil && !isArchived && c.records != nil {
+		var record contentstate.ArchiveRecord
+		if record, err = c.records.FindVersionRecord(path, hash); record == nil && err == nil && c.IsParent() {
+			isArchived, err = c.records.HasLeafBeneath(path)
+		}
+		isArchived = isArchived || record != nil
+	}
+	c.err = cmp.Or(c.err, err)
+	return isArchived
+}
+
+// HasLeafBeneath is that of contentstate.ArchiveCursor.
+func (c *Cursor) HasLeafBeneath(directory []byte) (bool, error) {
+	if c.records == nil {
+		return false, nil
+	}
+	return c.records.HasLeafBeneath(directory)
+}
 
 // FindRecords is that of contentstate.ArchiveCursor.
 func (c *Cursor) FindRecords(path []byte) (leaf, parent contentstate.ArchiveRecord, _ error) {

@@ -2,6 +2,7 @@ package archived
 
 import (
 	"bytes"
+	"errors"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -15,6 +16,7 @@ import (
 type resolver struct {
 	collectionID uint64
 	entries      *index.EntryCursor
+	lastHashes   *index.LastHashCursor
 	records      *contentstate.ArchiveCursor
 	exclusions   []names.Exclusion
 	// openDirectory is the last result of isDirectoryOpen that was true. So are its ancestors.
@@ -33,10 +35,13 @@ func newResolver(shard kv.Reader, records *contentstate.ArchiveCursor, collectio
 	if r.entries, err = index.NewEntryCursor(shard, collection.Id); err != nil {
 		return nil, err
 	}
+	if r.lastHashes, err = index.NewLastHashCursor(shard, collection.Id); err != nil {
+		return nil, errors.Join(err, r.entries.Close())
+	}
 	return r, nil
 }
 
-func (r *resolver) Close() error { return r.entries.Close() }
+func (r *resolver) Close() error { return errors.Join(r.entries.Close(), r.lastHashes.Close()) }
 
 func getParentPath(path []byte) []byte { return path[:max(bytes.LastIndexByte(path, '/'), 0)] }
 
@@ -78,11 +83,28 @@ func (r *resolver) isExcluded(path []byte, isDirectory bool) bool {
 	return false
 }
 
-// findArchivedLeaf returns the last archived version of path, or nil if it has none or a later directory has
-// replaced it.
+// findArchivedLeaf returns the archived version that stands for path, or nil. It has none while a later directory is
+// archived there. A file or link stands for its path only if the index has had no other version after it, so a replaced
+// version becomes current again only if its owner puts it back.
 func (r *resolver) findArchivedLeaf(path []byte) (*pb.FileVersion, error) {
 	leaf, parent, err := r.records.FindRecords(path)
-	if err != nil || leaf == nil || parent.GetSnapshotID() > leaf.GetSnapshotID() && hasPathBeneath(r.records, path) {
+	if err != nil || leaf == nil {
+		return nil, err
+	}
+	if parent.GetSnapshotID() > leaf.GetSnapshotID() {
+		if isDirectory, err := r.records.HasLeafBeneath(path); isDirectory || err != nil {
+			return nil, err
+		}
+	}
+	file, err := r.decodeVersion(path, leaf.GetPackedVersion())
+	if err != nil || file.Type.IsDirectory() {
+		return file, err
+	}
+	lastHash, err := r.lastHashes.FindHash(path)
+	if err != nil || lastHash == nil || bytes.Equal(lastHash, file.Hash) {
+		return file, err
+	}
+	if leaf, err = r.records.FindVersionRecord(path, lastHash); leaf == nil || err != nil {
 		return nil, err
 	}
 	return r.decodeVersion(path, leaf.GetPackedVersion())

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -74,6 +75,30 @@ func (c *ArchiveCursor) FindRecords(path []byte) (leaf, parent ArchiveRecord, er
 	return leaf, parent, err
 }
 
+// FindVersionRecord returns a copy of the record of one version of path, or nil.
+func (c *ArchiveCursor) FindVersionRecord(path, hash []byte) (record ArchiveRecord, err error) {
+	err = c.records.scanPath(path, func(key, value []byte) error {
+		if bytes.HasSuffix(key, hash) {
+			record = bytes.Clone(value)
+		}
+		return nil
+	})
+	return record, err
+}
+
+// HasLeafBeneath reports whether a version beneath directory is archived. The records of ancestors outlive those.
+func (c *ArchiveCursor) HasLeafBeneath(directory []byte) (bool, error) {
+	prefix := append(slices.Clip(directory), '/')
+	for path, found := c.Seek(prefix); found && bytes.HasPrefix(path, prefix); {
+		path = bytes.Clone(path)
+		if leaf, _, err := c.FindRecords(path); leaf != nil || err != nil {
+			return err == nil, err
+		}
+		path, found = c.Seek(names.AppendSuccessor(nil, path))
+	}
+	return false, nil
+}
+
 func validateArchiveCommand(command *pb.ArchiveVersionsCommand) error {
 	if count := len(command.Files); count > MaxCopyBatchSize || command.SnapshotId == 0 {
 		return errcode.New(errcode.Invalid, "a command archives %d entries of snapshot %d; expected at most %d, and a snapshot",
@@ -91,12 +116,16 @@ func (u *collectionUpdate) archiveVersions(command *pb.ArchiveVersionsCommand) e
 	if err := validateArchiveCommand(command); err != nil {
 		return err
 	}
+	isSuperseded, err := u.findSupersededFiles(command.Files)
+	if err != nil {
+		return err
+	}
 	var heldPaths [][]byte
 	for i, file := range command.Files {
 		file.CollectionId = u.collectionID
 		hash := parentHash
 		if file.Type != pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY {
-			isHeld, err := u.holdArchivedCopy(file)
+			isHeld, err := u.holdArchivedCopy(file, isSuperseded[i])
 			if err != nil {
 				return err
 			}
@@ -123,16 +152,39 @@ func (u *collectionUpdate) archiveVersions(command *pb.ArchiveVersionsCommand) e
 	})
 }
 
-// holdArchivedCopy reports false unless file has a saved copy. It never cancels a release.
-func (u *collectionUpdate) holdArchivedCopy(file *pb.FileVersion) (bool, error) {
+// findSupersededFiles has true at the index of each of files whose path has a latest copy outside snapshots that differs
+// from it, or none.
+func (u *collectionUpdate) findSupersededFiles(files []*pb.FileVersion) (isSuperseded []bool, err error) {
+	if isSuperseded = make([]bool, len(files)); u.Entry.Version < version.V5 {
+		return isSuperseded, nil
+	}
+	tree, err := NewTreeReader(u.Tx, u.collectionID)
+	if err != nil {
+		return nil, err
+	}
+	// With a time, the reader includes the tombstones.
+	base, err := NewBaseReader(u.Tx, tree, nil, math.MaxInt64-1)
+	for i := 0; i < len(files) && err == nil; i++ {
+		if file := files[i]; file.Type != pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY {
+			var latest *pb.FileVersion
+			latest, err = base.FindFile(file.Path, 0)
+			isSuperseded[i] = latest == nil || !bytes.Equal(index.AppendVersion(nil, latest), index.AppendVersion(nil, file))
+		}
+	}
+	return isSuperseded, errors.Join(err, base.Close(), tree.Close())
+}
+
+// holdArchivedCopy reports false unless file has a saved copy. It never cancels a release. A pin makes a superseded copy the
+// latest again.
+func (u *collectionUpdate) holdArchivedCopy(file *pb.FileVersion, isSuperseded bool) (bool, error) {
 	durableCopy, err := GetCopy(u.Tx, u.collectionID, file.Path, file.Hash)
 	if durableCopy == nil || !IsSaved(u.state, durableCopy) {
 		return false, err
 	}
-	if durableCopy.IsArchived {
+	if durableCopy.IsArchived && !isSuperseded {
 		return true, nil
 	}
-	if !durableCopy.IsPinned {
+	if !durableCopy.IsPinned || isSuperseded {
 		err = u.pinCopy(durableCopy, file, pb.PinKind_PIN_KIND_CURRENT)
 	}
 	durableCopy.IsArchived, durableCopy.ReleasedArchiveRecord = true, nil

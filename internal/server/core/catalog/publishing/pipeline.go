@@ -14,7 +14,9 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/server/core/archived"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/index"
@@ -143,6 +145,9 @@ func prepareBatch(ctx context.Context, r *view.Request, message *pb.ChangeBatch)
 		}
 		return nil
 	})
+	if err == nil && r.Replica.GetVersion(raftgroup.GetIndexID(shard)) >= version.V5 {
+		changes.ArchivedChangeIndexes, err = archived.ListArchivedChanges(r.Replica.GetReader(raftgroup.Durability), message)
+	}
 	if err != nil {
 		return consensus.Proposal{}, err
 	}
