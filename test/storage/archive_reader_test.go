@@ -8,8 +8,8 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/sim"
 )
 
-// A collection's reader gets its current tree, in which a new file only hides an archived version.
-func TestReaderGetsAnArchivedVersionWheneverItIsNotHidden(t *testing.T) {
+// A collection's reader gets its current tree, which has a replaced archived version only once its owner has put it back.
+func TestReaderGetsNoArchivedVersionThatWasReplaced(t *testing.T) {
 	runFixture(t, newTopology(5), func(t *testing.T, f *fixture) {
 		archivedContent := f.files["notes.txt"]
 		f.runAsOwner("archive", "lab:notes.txt")
@@ -23,6 +23,11 @@ func TestReaderGetsAnArchivedVersionWheneverItIsNotHidden(t *testing.T) {
 		f.runAsOwner("protect", "lab:")
 		requireReaderContent([]byte("redacted"))
 		f.RequireExit(t, 3, f.GetUserProfile(readerSite), "cat", "lab:notes.txt", "--snapshot", "1")
+		f.removeOriginals("notes.txt")
+		requireReaderContent(nil)
+		f.RequireExit(t, 3, f.GetUserProfile(readerSite), "cat", "lab:notes.txt")
+		f.runAsOwner("fetch", "lab:notes.txt", f.root, "--snapshot", "0")
+		requireReaderContent(archivedContent)
 		f.removeOriginals("notes.txt")
 		requireReaderContent(archivedContent)
 
