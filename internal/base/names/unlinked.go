@@ -10,9 +10,9 @@ import (
 var unlinkedFileName = regexp.MustCompile(
 	`^\.(nfs[[:xdigit:].]{4,}|fuse_hidden[[:xdigit:]]{16}|__(afs|smb)[[:xdigit:]]+|smbdelete[[:alnum:].]{4,})$`)
 
-// IsUnlinkedFile reports whether the last component of path is a name that a network or FUSE file system gives a file
+// isUnlinkedFile reports whether the last component of path is a name that a network or FUSE file system gives a file
 // that is deleted or replaced while it is open. No exclusion of the former name matches it.
-func IsUnlinkedFile(path string) bool {
+func isUnlinkedFile(path string) bool {
 	name := path[strings.LastIndexByte(path, '/')+1:]
 	return strings.HasPrefix(name, ".") && unlinkedFileName.MatchString(name)
 }

@@ -13,14 +13,14 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/fetch/mirrorstate"
 	"github.com/fedstore/fedstore/internal/format/content"
 )
 
-// mirrorDirectoryName is the directory, directly in the output directory, that holds a mirror's state.
-const mirrorDirectoryName = ".fedstore-mirror"
+const mirrorDirectoryName = names.MirrorDirectoryName
 
 // Mirror knows which entries of an output directory the earlier runs of `fetch --mirror` wrote. An entry is its own
 // while it has the content that was written. A nil Mirror owns nothing.

@@ -7,11 +7,10 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
-	"regexp"
-	"strconv"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/fetch/descriptors"
 	"github.com/fedstore/fedstore/internal/format/content"
@@ -26,22 +25,11 @@ const (
 	lockSuffix    = ".lock"
 )
 
-// temporaryNamePattern also matches the partial files of 35c7da3, which have no name hash.
-var temporaryNamePattern = regexp.MustCompile(
-	`^\.fedstore-(?:([0-9a-f]{16})-[0-9a-f]{16}|[0-9a-f]{24})\.(?:partial|lock)$`)
+var parseTemporaryName = names.ParseTemporaryName
 
 // formatTemporaryName returns a name that is short even if the final name has the greatest length allowed.
 func formatTemporaryName(nameHash, id uint64, suffix string) string {
 	return fmt.Sprintf(".fedstore-%016x-%016x%s", nameHash, id, suffix)
-}
-
-func parseTemporaryName(name string) (nameHash uint64, isTemporary bool) {
-	match := temporaryNamePattern.FindStringSubmatch(name)
-	if match == nil {
-		return 0, false
-	}
-	nameHash, _ = strconv.ParseUint(match[1], 16, 64)
-	return nameHash, true
 }
 
 func (f *File) getSharedName() string {

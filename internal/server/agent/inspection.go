@@ -142,7 +142,7 @@ func (i *inspection) reportSkipped(path string, entryType pb.EntryType) {
 		i.sendProgress(&pb.InspectProgress{ExcludedPaths: [][]byte{[]byte(path)}})
 	case entryType == dataset.TypeSpecial:
 		i.sendProgress(&pb.InspectProgress{Warnings: newFileFailures(path, errors.New("a device, FIFO or socket is not kept"))})
-	case isDirectory && dataset.IsSnapshotDirectory(name), names.IsUnlinkedFile(name): // An omission, or already deleted.
+	case isDirectory && dataset.IsSnapshotDirectory(name), names.IsAlwaysExcluded(name): // An omission, or not the owner's data.
 	default:
 		i.reportOmittedContent(path, "skipped because it belongs to the agent")
 	}

@@ -48,7 +48,7 @@ func (f *Filter) IsExcluded(path string, isDirectory bool) bool {
 		return false
 	}
 	_, name := SplitPath(path)
-	isExcluded := isDirectory && IsSnapshotDirectory(name) || names.IsUnlinkedFile(name) ||
+	isExcluded := isDirectory && IsSnapshotDirectory(name) || names.IsAlwaysExcluded(name) ||
 		slices.Contains(f.privatePaths, path)
 	for _, pattern := range f.patterns {
 		if pattern.MatchesEntry(path, isDirectory) {

@@ -13,11 +13,12 @@ import (
 )
 
 func TestFileThatWasUnlinkedWhileOpenIsNotIndexed(t *testing.T) {
-	ordinaryNames := []string{".fuse_hidden", ".nfs", ".nfs.conf", ".nfs_notes", "a.nfs0000", "nfs00000001"}
+	ordinaryNames := []string{".fedstore-notes.partial", ".fuse_hidden", ".nfs", ".nfs.conf", ".nfs_notes", "a.nfs0000", "nfs00000001"}
 	f := newFixture(t, ordinaryNames...)
 	for _, name := range []string{
 		".nfs000000000209a1b400000001", ".nfs.20051025.00a7", ".nfsB7C1", ".fuse_hidden0000000300000001",
 		".__afs3A", ".__smb005B", ".smbdeleteAAA1f4f4.4",
+		".fedstore-0123456789abcdef-0123456789abcdef.partial", ".fedstore-0123456789abcdef01234567.lock", ".fedstore-mirror/records",
 	} {
 		f.writeFile(name, 1, 1)
 		f.writeFile("indexed/"+name, 1, 1)

@@ -276,7 +276,7 @@ func (s *itemSource) scanDurableVersions(ctx context.Context, path []byte, visit
 			return err
 		}
 		for _, entry := range result.Entries {
-			if names.IsUnlinkedFile(string(entry.Path)) || slices.ContainsFunc(exclusions, func(exclusion names.Exclusion) bool {
+			if names.IsAlwaysExcluded(string(entry.Path)) || slices.ContainsFunc(exclusions, func(exclusion names.Exclusion) bool {
 				return exclusion.CoversEntry(entry.Path, entry.File.Type.IsDirectory())
 			}) {
 				continue

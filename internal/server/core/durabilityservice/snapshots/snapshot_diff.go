@@ -105,7 +105,9 @@ func (s *Service) StageScan(request *pb.StageScanRequest, stream grpc.ServerStre
 	proposals.SetLimit(maxStagingBatchCount)
 	d.proposals = proposals
 	d.prepareReuse = once.NewValue(func() error { return s.health.WaitForFailureDetector(proposalContext) })
-	err = d.stageScopes(proposalContext, listScopes(request.Paths, request.TraversedDirectories))
+	if err = d.checkCandidates(); err == nil {
+		err = d.stageScopes(proposalContext, listScopes(request.Paths, request.TraversedDirectories))
+	}
 	if err == nil {
 		err = d.sendProgress(&pb.StageScanProgress{IsCompared: true}, 0)
 	}
@@ -176,8 +178,7 @@ func (d *scanDiff) stageScopes(ctx context.Context, scopes []*diffScope) error {
 				scopes = scopes[1:]
 			}
 		}
-		page.blobs.Close()
-		if err := errors.Join(err, page.entries.Close(), page.tree.Close()); err != nil {
+		if err := errors.Join(err, page.closeCursors()); err != nil {
 			return err
 		}
 		if d.request.IsPreview {
@@ -301,6 +302,11 @@ func (d *scanDiff) openPage() (_ *diffPage, err error) {
 		return nil, errors.Join(err, p.tree.Close())
 	}
 	return p, nil
+}
+
+func (p *diffPage) closeCursors() error {
+	p.blobs.Close()
+	return errors.Join(p.entries.Close(), p.tree.Close())
 }
 
 // convertToPreview replaces the batch with its paths.
@@ -452,6 +458,8 @@ func (p *diffPage) comparePath(path []byte) error {
 	packed, isFailed := p.findIndexedVersion(path), isCovered(p.isFailedPath, path)
 	if packed == nil && p.isFailedPath[string(path)] {
 		packed = unknownVersion
+	} else if packed != nil && p.entries.IsArchiveOnly() {
+		isFailed = p.isFailedPath[string(path)] // It has no original, so an unreadable ancestor does not affect it.
 	}
 	if packed != nil && len(path) > 0 && p.exclusions.ExcludesSubtree(path) {
 		parent := path[:max(bytes.LastIndexByte(path, '/'), 0)]
