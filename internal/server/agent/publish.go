@@ -28,7 +28,7 @@ const (
 	maxPendingReportCount = 256
 )
 
-var errUnstable = errcode.New(errcode.Unavailable, "skipped because it is being written; the agent indexes it when it stops changing")
+var errUnstable = errcode.New(errcode.Corrupt, "skipped because it is being written; the agent indexes it when it stops changing")
 
 var errUnmatchedPattern = errors.New("the exclusion pattern matches nothing in the published directory")
 
@@ -129,7 +129,7 @@ func (a *agent) runPublish(ctx context.Context, request *pb.PublishRequest, stre
 		job := scan.Job{ConfirmDeletions: confirmsDeletions, Counts: &reporter.counts, ReportFailure: reporter.addFailure}
 		job.Rehashes = request.Rehash
 		job.ReportUnstable = func(path string) {
-			reporter.addWarning(path, errUnstable)
+			reporter.addFailure(path, errUnstable)
 			a.indexer.QueueChange(request.Name, path, 0)
 		}
 		job.ReportOmission = func(path string, kind dataset.OmissionKind) {
@@ -145,7 +145,7 @@ func (a *agent) runPublish(ctx context.Context, request *pb.PublishRequest, stre
 		}
 		position, err := updater.UpdateIndex(ctx, indexer.Update{
 			Epoch: current, Collection: collection, IsIndexEmpty: isEmpty, ConfirmsEpoch: !isEmpty, Targets: scan.WholeTree, Job: job,
-			Confirmation: confirmation, LargeFiles: large,
+			Confirmation: confirmation, LargeFiles: large, ConfirmsEmptyRoot: request.ConfirmDeletions,
 		})
 		reporter.addPosition(position, false)
 		if err != nil {

@@ -24,7 +24,7 @@ func (r *Registry) ListEntries(ctx context.Context, query *pb.ListRequest) iter.
 			stream, err := r.BulkCatalog.List(ctx, &pb.ListRequest{
 				Name: query.Name, Path: query.Path, IsForProtect: query.IsForProtect, IncludeVersions: query.IncludeVersions,
 				IncludeParentDirectories: query.IncludeParentDirectories, MarksChainLinks: query.MarksChainLinks,
-				IncludeLinkTargets: query.IncludeLinkTargets,
+				IncludeLinkTargets: query.IncludeLinkTargets, AtNs: query.AtNs,
 
 				Recursive: true, StartAfter: lastPath, Version: listingVersion,
 				Consistency: &pb.Consistency{Linearizable: true},

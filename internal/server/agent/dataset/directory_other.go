@@ -49,3 +49,5 @@ func (*Directory) GetMountSessionID() string          { return "" }
 func (Mount) IsLocal() bool                           { return false }
 
 func (*Directory) AcquireLease(File) (func() bool, bool) { return nil, false }
+func (*Directory) WriteBack(File) error                  { return errUnsupported }
+func (*Directory) LeaseMissesMappings() bool             { return false }

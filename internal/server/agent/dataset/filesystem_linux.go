@@ -77,8 +77,7 @@ func (d *Directory) WaitForWrites(f File, ctimeNanos int64) (isTrusted bool) {
 	}
 	traits := d.getTraits()
 	if traits.isLocal && leaseErr == nil {
-		// A mapping holds the upper file of an overlay, and so does not prevent the lease.
-		return !traits.isOverlay || unix.Fdatasync(int(f)) == nil
+		return !d.LeaseMissesMappings() || d.WriteBack(f) == nil
 	}
 	if traits.isLocal && !traits.syncsOnSeek {
 		// On ext4 and tmpfs, SEEK_DATA waits for the inode lock of a buffered write, and a read does not.
@@ -86,15 +85,21 @@ func (d *Directory) WaitForWrites(f File, ctimeNanos int64) (isTrusted bool) {
 	}
 	hasWriter := traits.isLocal && leaseErr == unix.EAGAIN //nolint:errorlint // A bare Errno.
 	isRecent := time.Since(time.Unix(0, ctimeNanos)).Abs() < maxWriteDuration
-	switch {
-	case hasWriter || isRecent || traits.ctimeSupport == CtimeUnreliable:
-		return false
-	case traits.isOverlay:
-		return unix.Fdatasync(int(f)) == nil // sync_file_range does not reach the upper file system.
+	return !hasWriter && !isRecent && traits.ctimeSupport != CtimeUnreliable && d.WriteBack(f) == nil
+}
+
+// WriteBack writes the dirty pages of f, a file in d. The next write to each through a mapping then sets the ctime.
+func (d *Directory) WriteBack(f File) error {
+	if d.getTraits().isOverlay {
+		return unix.Fdatasync(int(f)) // sync_file_range does not reach the upper file system.
 	}
 	const flags = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE | unix.SYNC_FILE_RANGE_WAIT_AFTER
-	return unix.SyncFileRange(int(f), 0, 0, flags) == nil
+	return unix.SyncFileRange(int(f), 0, 0, flags)
 }
+
+// LeaseMissesMappings reports whether a file in d gets a lease although it is mapped for writing. A mapping holds only the
+// upper file of an overlay.
+func (d *Directory) LeaseMissesMappings() bool { return d.getTraits().isOverlay }
 
 // AcquireLease keeps other processes from opening f, a file in d, for writing until release is called, or for 45 s. It
 // returns nil if f is open for writing, or if a lease would prove nothing. isBusy is set in the first case.

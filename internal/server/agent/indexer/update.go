@@ -80,6 +80,8 @@ type Update struct {
 	// ConfirmsEpoch sends a batch even if nothing changed, to prove that no other process has written
 	// the index.
 	ConfirmsEpoch bool
+	// ConfirmsEmptyRoot accepts an empty root after an unpublication.
+	ConfirmsEmptyRoot bool
 	// LargeFiles is nil, or comes from RunCommand.
 	LargeFiles *LargeFiles
 	// Confirmation, if set, saves the first batches a round trip.
@@ -205,6 +207,9 @@ func (u *Updater) PrepareJob(ctx context.Context, update Update) (job scan.Job, 
 		return job, nil, err
 	}
 	job.IndexesParents, job.IsArchived = true, u.NewArchiveCheck(ctx, update.Collection.Id)
+	if update.Collection.Incarnation > 0 && !update.ConfirmsEmptyRoot {
+		job.HasUnpublishedFiles = func() (bool, error) { return u.hasUnpublishedFiles(ctx) }
+	}
 	job.Cache, job.WorkCount = database.GetCollection(update.Collection.Id), &u.WorkCount
 	if err = u.reconcileCache(ctx, update, job.Cache); err == nil {
 		job.FileCalls = &u.FileCalls

@@ -64,7 +64,8 @@ const (
 type Source struct {
 	service *Service
 	purpose Purpose
-	// ReportRewrite, if set, gets each file that could not be read because it has been written since its scan.
+	// ReportRewrite, if set, gets each file that could not be read because it has been written, renamed or deleted
+	// since its scan.
 	ReportRewrite func(*pb.FileVersion)
 	mutex         sync.Mutex
 	// roots holds the collections that have been opened, by ID.
@@ -153,7 +154,7 @@ func (s *Source) observeRewrite(file *pb.FileVersion) {
 		return
 	}
 	stat, err := s.GetStat(file.CollectionId, string(file.Path))
-	if err == nil && scan.CanCapture(stat) && (stat.Size != file.Size || stat.MtimeNanos != file.MtimeNs) {
+	if dataset.IsAbsent(err) || err == nil && scan.CanCapture(stat) && (stat.Size != file.Size || stat.MtimeNanos != file.MtimeNs) {
 		s.ReportRewrite(file)
 	}
 }

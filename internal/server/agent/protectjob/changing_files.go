@@ -94,7 +94,7 @@ func (f *changingFiles) needsAnotherStage() bool {
 
 // OpenFile implements content.Source.
 func (f *changingFiles) OpenFile(ctx context.Context, file *pb.FileVersion) (content.BlockReader, error) {
-	if f.captures.HasPath(string(file.Path)) && len(file.Hash) == content.HashSize {
+	if file.Type == pb.EntryType_ENTRY_TYPE_FILE && len(file.Hash) == content.HashSize {
 		if data, isCaptured := f.captures.FindContent(content.Hash(file.Hash)); isCaptured {
 			return originals.NewPlainReader(ctx, file, bytes.NewReader(data))
 		}

@@ -126,6 +126,10 @@ func (w *snapshotWriter) openStage(ctx context.Context) (*pb.OpenStageResponse, 
 	})
 	w.isOwnerConfirmed = w.isOwnerConfirmed || err == nil
 	w.confirmation = indexer.NewConfirmation(stage.GetConfirmedAccessIndex())
+	// A later run leaves out what the collection's exclusions name. Unlike a release, one ends with its undo.
+	if err == nil && w.attempt.IsRepetition {
+		stage.ReleasedPaths = nil
+	}
 	w.firstStageID = cmp.Or(w.firstStageID, stage.GetStageId())
 	return stage, err
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/bufferpool"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/format/content"
@@ -145,13 +146,33 @@ func (e *examiner) readUnderLease(ctx context.Context, descriptor dataset.File) 
 			return stat, nil, nil
 		}
 		stat, data, err = e.readWholeFile(ctx, descriptor)
-		if wasHeld := release(); !wasHeld {
+		isAtomic := data == nil || err != nil || !e.directory.LeaseMissesMappings() || e.isStillCurrent(descriptor, stat, data)
+		if wasHeld := release(); !wasHeld || !isAtomic {
 			e.Captures.discardData(data)
 			return stat, nil, nil
 		}
 		return stat, data, err
 	}
 	return stat, nil, ctx.Err()
+}
+
+// isStillCurrent reports whether the file has stat and data during a second read, in which any write through a mapping would set
+// the ctime.
+func (e *examiner) isStillCurrent(descriptor dataset.File, stat dataset.Stat, data []byte) bool {
+	time.Sleep(getTick(stat))
+	if e.directory.WriteBack(descriptor) != nil {
+		return false
+	}
+	block := bufferpool.Get(content.BlockSize)
+	defer bufferpool.Put(block)
+	for offset := 0; offset < len(data); offset += content.BlockSize {
+		expected := data[offset:min(len(data), offset+content.BlockSize)]
+		if _, err := descriptor.ReadAt(block[:len(expected)], int64(offset)); err != nil || !bytes.Equal(block[:len(expected)], expected) {
+			return false
+		}
+	}
+	current, err := descriptor.GetFreshStat()
+	return err == nil && current == stat
 }
 
 // readWithoutLease prefers a read during which the attributes did not change, although that proves nothing. It returns nil

@@ -64,7 +64,7 @@ func (e *examiner) examinePath(path string, old *statcache.Record) error {
 		return e.examineDirectory(path, stat, old)
 	case old != nil && old.Type.IsDirectory() && e.withholdDeletion(path, old):
 	case e.shouldCapture(path, stat), e.mayHideWrites(stat) && (e.Mode != ModeCount || isReadForCount(stat, old)):
-		e.pending = append(e.pending, pendingPath{knownPath{path, old}, stat})
+		e.pending = append(e.pending, pendingPath{knownPath: knownPath{path, old}, stat: stat})
 	case e.isUnchanged(path, old, stat) && old.IsInspected:
 		e.addResult(path, old, old)
 		e.countOmissions(path, old.CompleteStat(stat).Omissions)
@@ -115,7 +115,7 @@ func (e *examiner) examineChangedPath(path string, old *statcache.Record, stat d
 		e.addResult(path, old, &statcache.Record{Stat: stat})
 		e.countOmissions(path, stat.Omissions)
 	default:
-		e.pending = append(e.pending, pendingPath{knownPath{path, old}, stat})
+		e.pending = append(e.pending, pendingPath{knownPath: knownPath{path, old}, stat: stat})
 	}
 	return nil
 }
@@ -185,9 +185,9 @@ func (e *examiner) handleStatError(path string, old *statcache.Record, err error
 		record = nil
 	case errors.Is(err, errWithheld):
 	case dataset.IsAbsent(err) && old == nil:
-		e.noteAbsence(path)
+		e.noteAbsence(path, err)
 	case dataset.IsAbsent(err):
-		e.noteAbsence(path)
+		e.noteAbsence(path, err)
 		// The mount is checked again, because it may have gone since the directory was entered.
 		if !e.reportMissingMount(path) && !e.withholdDeletion(path, old) && (old.IsExamined() || !e.reportEmptyAncestor(path)) {
 			record = nil

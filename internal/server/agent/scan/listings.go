@@ -12,6 +12,9 @@ import (
 	"github.com/fedstore/fedstore/internal/server/agent/statcache"
 )
 
+// maxComparisonCount bounds the passes of one findDifferences while a program keeps creating and deleting files.
+const maxComparisonCount = 4
+
 var digestSeed = maphash.MakeSeed()
 
 // sumEntries returns a value that adds up to the same digest in any order and division of a directory's entries.
@@ -40,19 +43,43 @@ type comparison struct {
 	records          *statcache.Snapshot
 	includesVanished bool
 	differences      pathSet
+	ages             *inodeAges
+	// movedPaths are the differences that existed under another name when the command's scan began.
+	movedPaths pathSet
+	// changedDirectories have had other entries in the current pass than in their previous listing.
+	changedDirectories *pathSet
 }
 
-// findDifferences follows the commit of the scan. It returns the paths that have appeared, been replaced or, with
+// findDifferences follows the commit of the scan. It finds the paths that have appeared, been replaced or, with
 // includesVanished, vanished since their directories were listed.
-func (s *scanner) findDifferences(ctx context.Context, includesVanished bool) (*pathSet, error) {
-	c := &comparison{scanner: s, records: s.Cache.OpenSnapshot(), includesVanished: includesVanished}
+//
+// An entry can move to a directory that a pass has compared from one that it has not. So a pass that finds changed directories
+// but no difference is repeated, first for those alone, which leaves an entry that moves between them little time.
+func (s *scanner) findDifferences(ctx context.Context, includesVanished bool, ages *inodeAges) (*comparison, error) {
+	c := &comparison{scanner: s, records: s.Cache.OpenSnapshot(), includesVanished: includesVanished, ages: ages}
 	defer c.records.Close()
-	return &c.differences, s.runPass(ctx, func(ctx context.Context) error {
-		return s.Cache.VisitListings(func(path string, listing statcache.Listing) error {
-			s.workers.Go(func() error { return c.compareDirectory(ctx, path, listing) })
-			return ctx.Err()
+	var selected *pathSet
+	for passIndex := 0; ; passIndex++ {
+		c.changedDirectories = &pathSet{}
+		err := s.runPass(ctx, func(ctx context.Context) error {
+			return s.Cache.VisitListings(func(path string, listing statcache.Listing) error {
+				if selected == nil || selected.hasPath(path) {
+					s.workers.Go(func() error { return c.compareDirectory(ctx, path, listing) })
+				}
+				return ctx.Err()
+			})
 		})
-	})
+		if err != nil || len(c.differences.paths) > 0 || passIndex+1 == maxComparisonCount ||
+			selected == nil && len(c.changedDirectories.paths) == 0 {
+			return c, err
+		}
+		s.incompleteDirectories = pathSet{}
+		if selected == nil {
+			selected = c.changedDirectories
+		} else {
+			selected = nil
+		}
+	}
 }
 
 // addDifference leaves out a path that the scan has reported, which differs from its record anyway.
@@ -60,6 +87,13 @@ func (c *comparison) addDifference(path string, hasVanished bool) {
 	if (c.includesVanished || !hasVanished) && !c.skippedPaths.hasPath(path) {
 		c.differences.addPath(path)
 	}
+}
+
+func (c *comparison) addAppearedEntry(directory *dataset.Directory, path string, entry dataset.Entry) {
+	if c.ages.isOlder(directory, entry, c.startTime) {
+		c.movedPaths.addPath(path)
+	}
+	c.addDifference(path, false)
 }
 
 // compareDirectory returns only errors of the cache. The scan of an unreadable directory reports it.
@@ -102,6 +136,9 @@ func (c *comparison) compareDirectory(ctx context.Context, path string, previous
 	case c.includesVanished:
 		err = c.findVanishedPaths(directory, path, recordedCount.Load())
 	}
+	if listing.CtimeNanos != previous.CtimeNanos || listing.Digest != previous.Digest {
+		c.changedDirectories.addPath(path)
+	}
 	return cmp.Or(err, c.storeListing(path, listing))
 }
 
@@ -133,15 +170,17 @@ func (c *comparison) compareEntries(
 			return err
 		}
 		if record == nil {
-			c.addDifference(path, false)
+			c.addAppearedEntry(directory, path, entry)
 			continue
 		}
 		recordedCount.Add(1)
 		// The entry of a mount point, and any on FUSE or an overlay, may have another number than its stat.
 		if entry.Inode != record.Inode || entry.Type.IsDirectory() != record.Type.IsDirectory() {
 			stat, err := directory.GetStat(entry.Name)
-			if err != nil || stat.Inode != record.Inode || stat.Type.IsDirectory() != record.Type.IsDirectory() {
+			if err != nil {
 				c.addDifference(path, dataset.IsAbsent(err))
+			} else if stat.Inode != record.Inode || stat.Type.IsDirectory() != record.Type.IsDirectory() {
+				c.addAppearedEntry(directory, path, entry)
 			}
 		}
 	}

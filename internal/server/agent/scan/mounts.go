@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -56,11 +57,12 @@ func (s *scanner) checkMounts() error {
 	case err != nil:
 		return err
 	case s.ConfirmDeletions:
-		return errors.Join(s.removeFormerMountPoints(mountPoints), s.recordMount("", s.Root))
+		return cmp.Or(errors.Join(s.removeFormerMountPoints(mountPoints), s.recordMount("", s.Root)), s.checkRepublishedRoot())
 	case slices.Contains(mountPoints, "") && !s.isMounted(""):
 		return errUnmounted
-	case isCertainlyEmpty(s.Root) && (s.hasRecords && !s.isArchived("") || !s.hasRecords && s.isRootOnOtherMount()):
-		return errEmptyRoot
+	}
+	if err := s.checkEmptyRoot(); err != nil {
+		return err
 	}
 	// The root stays open, so it needs no further checks.
 	s.mountPoints = slices.DeleteFunc(mountPoints, func(path string) bool { return path == "" })
@@ -69,6 +71,30 @@ func (s *scanner) checkMounts() error {
 		s.mountChecks[path] = once.NewValue(func() error { return s.checkMountIdentity(path) })
 	}
 	return s.checkMountIdentity("")
+}
+
+// checkEmptyRoot returns errEmptyRoot if the root has lost all its entries.
+func (s *scanner) checkEmptyRoot() error {
+	switch {
+	case !isCertainlyEmpty(s.Root), s.hasRecords && s.isArchived(""):
+		return nil
+	case s.isRootOnOtherMount():
+		return errEmptyRoot // checkMountIdentity examines what appears on that mount.
+	case s.hasRecords:
+		return cmp.Or(s.markAsCopy(""), errEmptyRoot)
+	}
+	return s.checkRepublishedRoot()
+}
+
+// checkRepublishedRoot returns errEmptyRoot if the root is empty, and an unpublication has removed its files from the index.
+func (s *scanner) checkRepublishedRoot() error {
+	if s.hasRecords || s.HasUnpublishedFiles == nil || !isCertainlyEmpty(s.Root) {
+		return nil
+	}
+	if hasFiles, err := s.HasUnpublishedFiles(); err != nil || !hasFiles {
+		return err
+	}
+	return errEmptyRoot
 }
 
 // isArchived calls Job.IsArchived at most once for each path.
@@ -113,6 +139,11 @@ func (s *scanner) checkMountIdentity(path string) error {
 		(!errors.Is(err, errOtherMount) || !s.isArchived(path)) {
 		return err
 	}
+	if s.mountProbes == nil {
+		if err := s.markIfCopied(path, true); err != nil {
+			return err
+		}
+	}
 	return s.recordMount(path, directory)
 }
 
@@ -128,35 +159,62 @@ func (s *scanner) checkClearedMount(path string) error {
 	return errClearedMount
 }
 
-// probeRecordedFiles returns errOtherMount if a file beneath path is absent, and none has its recorded size and mtime.
-func (s *scanner) probeRecordedFiles(path string) (result error) {
-	fileCount, absentDirectory := 0, ""
+// probedFile is a recorded file or link with the result of its lookup.
+type probedFile struct {
+	statcache.Record
+	stat      dataset.Stat
+	birthTime time.Time
+	err       error
+}
+
+func (p *probedFile) seemsUnchanged() bool {
+	return p.err == nil && p.stat.Size == p.Size && p.stat.MtimeNanos == p.MtimeNanos
+}
+
+// probeFiles looks up the recorded files beneath path while visit returns true. Of an absent directory it visits only one.
+func (s *scanner) probeFiles(path string, isSkipped func(path string) bool, visit func(probedFile) bool) error {
+	absentDirectory := ""
 	for cached, err := range s.snapshot.ListRecords(dataset.JoinPath(path, "")) {
-		if err != nil || fileCount >= maxProbedFileCount && result == nil {
-			return cmp.Or(err, result)
+		if err != nil {
+			return err
 		}
 		directoryPath, name := dataset.SplitPath(cached.Path)
-		if cached.Type.IsDirectory() || s.Filter.IsExcluded(cached.Path, false) ||
-			s.Filter.IsSubtreeExcluded(directoryPath) || directoryPath == absentDirectory && directoryPath != "" {
+		if cached.Type.IsDirectory() || directoryPath == absentDirectory && directoryPath != "" ||
+			s.Filter.CoversEntry(cached.Path, false) || isSkipped(cached.Path) {
 			continue
 		}
-		fileCount++
-		var stat dataset.Stat
-		directory, err := s.Root.OpenDirectory(directoryPath)
-		if err == nil {
-			stat, err = directory.GetStat(name)
+		probed := probedFile{Record: cached.Record}
+		var directory *dataset.Directory
+		if directory, probed.err = s.Root.OpenDirectory(directoryPath); probed.err == nil {
+			if probed.stat, probed.err = directory.GetStat(name); probed.err == nil {
+				probed.birthTime = directory.GetBirthTime(name)
+			}
 			directory.Close()
-		} else if dataset.IsAbsent(err) {
+		} else if dataset.IsAbsent(probed.err) {
 			absentDirectory = directoryPath
 		}
-		if err == nil && stat.Size == cached.Size && stat.MtimeNanos == cached.MtimeNanos {
-			return nil
-		}
-		if dataset.IsAbsent(err) {
-			result = errOtherMount
+		if !visit(probed) {
+			break
 		}
 	}
-	return result
+	return nil
+}
+
+// probeRecordedFiles returns errOtherMount if a file beneath path is absent, and none has its recorded size and mtime.
+func (s *scanner) probeRecordedFiles(path string) (result error) {
+	fileCount := 0
+	err := s.probeFiles(path, func(string) bool { return false }, func(probed probedFile) bool {
+		if probed.seemsUnchanged() {
+			result = nil
+			return false
+		}
+		if dataset.IsAbsent(probed.err) {
+			result = errOtherMount
+		}
+		fileCount++
+		return fileCount < maxProbedFileCount || result != nil
+	})
+	return cmp.Or(err, result)
 }
 
 // MountProbes remembers the mounts of one collection that lack its recorded files, since proving that takes a lookup
@@ -268,11 +326,14 @@ func (s *scanner) isMounted(path string) bool {
 	return isMountPoint
 }
 
+// isCertainlyEmpty ignores what a new file system or the start of a restore has.
 func isCertainlyEmpty(directory *dataset.Directory) bool {
 	isEmpty := true
-	err := directory.ListEntries(func([]dataset.Entry) bool {
-		isEmpty = false
-		return false
+	err := directory.ListEntries(func(entries []dataset.Entry) bool {
+		isEmpty = !slices.ContainsFunc(entries, func(entry dataset.Entry) bool {
+			return entry.Name != "lost+found" && !(&dataset.Filter{}).IsExcluded(entry.Name, entry.Type.IsDirectory())
+		})
+		return isEmpty
 	})
 	return isEmpty && err == nil
 }

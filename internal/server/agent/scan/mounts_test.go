@@ -61,7 +61,14 @@ func TestBindMountOfAnotherDirectoryDeletesNothingUnlessItHasTheFiles(t *testing
 
 	f.writeFile("volume/b", 1, 1)
 	require.NoError(t, f.runScan(Job{}))
+	require.Contains(t, f.index, "volume/log")
+	require.Contains(t, f.index, "volume/a")
+	require.Equal(t, []string{"volume/a"}, f.failures)
+
+	f.writeFile("volume/a", 1, 1)
+	require.NoError(t, f.runScan(Job{}))
 	require.Equal(t, f.listExpectedEntries(), f.index)
+	require.Empty(t, f.failures)
 }
 
 func TestRootWithoutAnyIndexedFileDeletesNothingAfterLossOfTheCache(t *testing.T) {

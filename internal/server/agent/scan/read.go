@@ -31,6 +31,8 @@ const (
 type pendingPath struct {
 	knownPath
 	stat dataset.Stat
+	// observedTime is set by readChunk.
+	observedTime time.Time
 }
 
 // startReading reads pending in the background, so that no worker waits for a tick.
@@ -73,6 +75,7 @@ func (s *scanner) readChunk(
 	e := examiner{scanner: s}
 	defer e.closeDirectory()
 	for _, pending := range chunk {
+		pending.observedTime = observed
 		if err := e.readPath(ctx, pending, attempt); err != nil {
 			return nil, err
 		}
@@ -183,7 +186,18 @@ func (e *examiner) readRecord(ctx context.Context, pending pendingPath, attempt 
 	if keepsHash {
 		record.Hash, err = pending.record.Hash, inspectFirstBlock(file)
 	} else {
-		record.IsTrusted = record.Size == 0 || e.directory.WaitForWrites(descriptor, record.CtimeNanos)
+		record.IsTrusted = e.directory.WaitForWrites(descriptor, record.CtimeNanos)
+		if e.Captures != nil && e.Mode == ModeIndex && !record.IsTrusted {
+			state, err := e.waitForWriter(ctx, pending, descriptor, call)
+			var captured *statcache.Record
+			if err == nil && state == writerClosed {
+				captured, err = e.captureFile(ctx, pending.path, descriptor, e.getHashOptions(ctx, pending.path, call))
+			}
+			if captured != nil || err != nil {
+				return captured, err
+			}
+			file.allowsGrowth = allowsGrowth || state == writerOpen
+		}
 		record.Hash, err = file.hashContent(ctx, e.getHashOptions(ctx, pending.path, call))
 	}
 	record.Stat = file.stat

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
+	"maps"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/statcache"
 )
@@ -22,6 +24,9 @@ const (
 	// maxTrackedPathCount bounds each set of paths in memory.
 	maxTrackedPathCount = 1 << 16
 )
+
+var errKeepsMoving = errcode.New(errcode.Corrupt, "content changed: it was renamed again in the last round of the scan, so "+
+	"the index may lack it under every name")
 
 // pathSet holds at most maxTrackedPathCount paths. The zero value is ready, and safe for concurrent use.
 type pathSet struct {
@@ -53,56 +58,92 @@ func (p *pathSet) hasPath(path string) bool {
 	return p.paths[path]
 }
 
-// scanWithRounds is ScanPaths for a job with Commit.
-func scanWithRounds(ctx context.Context, job Job, targets map[string]Scope) (err error) {
+// scanWithRounds is runScan for a job with Commit.
+func (s *scanner) scanWithRounds(ctx context.Context) (err error) {
+	job, targets, skippedPaths := s.Job, maps.Clone(s.targets), s.skippedPaths
 	if err := job.Cache.DeleteListings(); err != nil { // An interrupted scan may have left some.
 		return err
 	}
-	var hasFailed atomic.Bool
-	defer func() {
-		if err == nil && targets[""]&ScopeSubtree != 0 && !hasFailed.Load() {
-			err = job.Tasks.runEffect(func() error { return finishMove(ctx, job) })
+	defer func() { err = cmp.Or(err, job.Tasks.runEffect(job.Cache.DeleteListings)) }()
+	reportFailure := job.ReportFailure
+	job.ReportFailure = func(path string, err error) {
+		if skippedPaths.addPath(path) {
+			reportFailure(path, err)
 		}
-		err = cmp.Or(err, job.Tasks.runEffect(job.Cache.DeleteListings))
-	}()
-	startTime, skippedPaths, roundTargets := time.Now(), &pathSet{}, targets
-	for roundIndex := 0; len(roundTargets) > 0; roundIndex++ {
-		s := newScanner(job, roundTargets)
-		s.isRound, s.startTime, s.skippedPaths = roundIndex > 0, startTime, skippedPaths
-		s.ReportFailure = func(path string, err error) {
-			hasFailed.Store(true)
-			if skippedPaths.addPath(path) {
-				job.ReportFailure(path, err)
-			}
-		}
-		if err := s.runScan(ctx); err != nil || roundIndex == maxRoundCount {
+	}
+	s.Job, s.startTime = job, time.Now()
+	ages := &inodeAges{}
+	for roundIndex := 1; ; roundIndex++ {
+		if err := s.runScan(ctx); err != nil || roundIndex > maxRoundCount {
 			return err
 		}
 		if err := job.Tasks.runEffect(func() error { return job.Commit(ctx) }); err != nil {
 			return err
 		}
 		// The last round keeps vanished paths, since no later one would find where they have moved.
-		differences, err := s.findDifferences(ctx, roundIndex+1 < maxRoundCount)
-		if err != nil {
+		c, err := s.findDifferences(ctx, roundIndex < maxRoundCount, ages)
+		if err != nil || len(c.differences.paths) == 0 {
 			return err
 		}
-		if roundTargets = targets; !differences.hasOverflowed {
+		roundTargets := targets
+		if !c.differences.hasOverflowed {
 			roundTargets = map[string]Scope{}
-			for path := range differences.paths {
+			for path := range c.differences.paths {
 				roundTargets[path] = ScopeSubtree
 			}
 		}
+		next := newScanner(job, roundTargets)
+		next.isRound, next.startTime, next.skippedPaths = true, s.startTime, skippedPaths
+		if s = next; roundIndex == maxRoundCount {
+			s.movedPaths = &c.movedPaths
+		}
 	}
-	return nil
 }
 
 // noteAbsence has the next round compare the directory of path even if its ctime is unchanged, because an ancestor
-// may have been renamed and renamed back.
-func (s *scanner) noteAbsence(path string) {
-	if s.Commit != nil {
-		directoryPath, _ := dataset.SplitPath(path)
-		s.incompleteDirectories.addPath(directoryPath)
+// may have been renamed and renamed back. In the last round, it fails a moved target that has moved again.
+func (s *scanner) noteAbsence(path string, err error) {
+	if s.Commit == nil {
+		return
 	}
+	directoryPath, _ := dataset.SplitPath(path)
+	s.incompleteDirectories.addPath(directoryPath)
+	// A target that is a file is also absent as a directory.
+	for ; s.movedPaths != nil && errors.Is(err, fs.ErrNotExist) && path != ""; path, _ = dataset.SplitPath(path) {
+		if s.movedPaths.hasPath(path) {
+			s.ReportFailure(path, errKeepsMoving)
+		}
+	}
+}
+
+// inodeAges tells an entry that has moved from one that a program has created during the command, whose disappearance is no
+// failure. The zero value is ready, and safe for concurrent use.
+type inodeAges struct {
+	mutex sync.Mutex
+	// precedesScan has the last result for each inode number.
+	precedesScan map[uint64]bool
+}
+
+// isOlder reports whether entry, which directory has just listed, existed at startTime. Without a birth time the mtime
+// decides, which a rename keeps. Of the entries that vanish before any lookup, only directories count.
+func (a *inodeAges) isOlder(directory *dataset.Directory, entry dataset.Entry, startTime time.Time) bool {
+	birthTime := directory.GetBirthTime(entry.Name)
+	if birthTime.IsZero() {
+		if stat, err := directory.GetStat(entry.Name); err == nil {
+			birthTime = time.Unix(0, stat.MtimeNanos)
+		}
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if birthTime.IsZero() {
+		isOlder, isKnown := a.precedesScan[entry.Inode]
+		return isOlder || !isKnown && entry.Type.IsDirectory()
+	}
+	if a.precedesScan == nil || len(a.precedesScan) >= maxTrackedPathCount {
+		a.precedesScan = map[uint64]bool{}
+	}
+	a.precedesScan[entry.Inode] = birthTime.Before(startTime)
+	return birthTime.Before(startTime)
 }
 
 // noteEarlierChange has the next round compare a directory that may have changed between the examination of its

@@ -177,3 +177,31 @@ func TestUnchangedDirectoryIsNotComparedWithItsRecords(t *testing.T) {
 	}
 	require.Equal(t, map[string]bool{"incoming": true}, s.incompleteDirectories.paths)
 }
+
+func TestPathThatMovesInEveryRoundFailsOnlyIfItPrecedesTheScan(t *testing.T) {
+	for _, precedesScan := range []bool{false, true} {
+		f, source, stepCount := newRenameFixture(t), t.TempDir()+"/task", 0
+		getStepPath := func() string { return fmt.Sprintf("done/step%d", stepCount) }
+		createTask := sync.OnceFunc(func() {
+			require.NoError(t, os.MkdirAll(source+"/.snapshot", 0o755))
+			require.NoError(t, os.WriteFile(source+"/input", nil, 0o644))
+		})
+		if precedesScan {
+			createTask()
+		}
+		time.Sleep(2 * fineTick)
+		job := newCommandJob(sync.OnceFunc(func() {
+			createTask()
+			assert.NoError(t, os.Rename(source, f.getPath(getStepPath())))
+		}))
+		// Each round reports the directory .snapshot before it examines the file beside it.
+		job.ReportOmission = func(string, dataset.OmissionKind) {
+			formerPath := getStepPath()
+			stepCount++
+			f.renamePath(formerPath, getStepPath())
+		}
+		require.NoError(t, f.runScan(job))
+		require.Equal(t, maxRoundCount, stepCount)
+		require.Equal(t, precedesScan, len(f.failures) == 1, "failures: %q", f.failures)
+	}
+}

@@ -118,11 +118,14 @@ type Job struct {
 	// IsArchived, if set, reports whether the index has entries within path, all of which are archived. Their absence
 	// then says nothing about a mount.
 	IsArchived func(path string) bool
+	// HasUnpublishedFiles, if set, reports whether the last snapshot has files that are not archived, although no scan has
+	// accepted the root since an unpublication.
+	HasUnpublishedFiles func() (bool, error)
 	// ReportDeferral, if set, leaves deferred files to the caller. It follows each addition to the background's set.
 	ReportDeferral func()
 	// PostponeFile, if set, takes the large files that need hashing. The index keeps what it has for them.
 	PostponeFile func(path string)
-	// Captures, if set, names the files whose content is kept.
+	// Captures is set for a protect, whose scan waits for writers. It names the files whose content is kept in any case.
 	Captures *Captures
 }
 
@@ -153,11 +156,11 @@ type scanner struct {
 	// targets holds the paths to examine. The path of the root is empty.
 	targets map[string]Scope
 
-	snapshot      *statcache.Snapshot
-	hasRecords    bool
-	isMovePending bool
-	rootDevice    uint64
-	workers       *errgroup.Group
+	snapshot   *statcache.Snapshot
+	hasRecords bool
+	copies     incompleteCopies
+	rootDevice uint64
+	workers    *errgroup.Group
 	// readers hash the files of both passes. pendingSlots bounds their paths, and readerSlots those that run.
 	readers                   *errgroup.Group
 	readerContext             context.Context
@@ -177,6 +180,8 @@ type scanner struct {
 	// isRound is set if Counts already include the records. startTime is then that of the first scan.
 	isRound   bool
 	startTime time.Time
+	// movedPaths is set for the last round. It has the targets that existed under another name when the first scan began.
+	movedPaths *pathSet
 }
 
 // WholeTree is the targets of a full scan. It must not be modified.
@@ -184,17 +189,37 @@ var WholeTree = map[string]Scope{"": ScopeSubtree}
 
 // ScanPaths submits the differences at targets, and those of their ancestors.
 func ScanPaths(ctx context.Context, job Job, targets map[string]Scope) error {
-	if job = guardReports(job); job.Commit != nil {
-		return scanWithRounds(ctx, job, targets)
+	job = guardReports(job)
+	var hasFailed atomic.Bool
+	reportFailure := job.ReportFailure
+	job.ReportFailure = func(path string, err error) {
+		hasFailed.Store(true)
+		reportFailure(path, err)
 	}
-	return newScanner(job, targets).runScan(ctx)
+	first := newScanner(job, targets)
+	runScan := first.runScan
+	if job.Commit != nil {
+		runScan = first.scanWithRounds
+	}
+	if err := runScan(ctx); err != nil || targets[""]&ScopeSubtree == 0 || job.Mode != ModeIndex && job.Mode != ModeDetect {
+		return err
+	}
+	return job.Tasks.runEffect(func() error {
+		if hasFailed.Load() && !job.ConfirmDeletions {
+			return nil
+		}
+		return confirmCopies(ctx, job, first.copies.ctimeLimits)
+	})
 }
 
 func newScanner(job Job, targets map[string]Scope) *scanner {
 	return &scanner{Job: job, targets: maps.Clone(targets), skippedPaths: &pathSet{}}
 }
 
-func (s *scanner) runScan(ctx context.Context) error {
+func (s *scanner) runScan(ctx context.Context) (err error) {
+	if s.copies.ctimeLimits, err = s.Cache.GetCtimeLimits(); err != nil {
+		return err
+	}
 	s.snapshot = s.Cache.OpenSnapshot()
 	defer s.snapshot.Close()
 	if err := s.checkMounts(); err != nil {
@@ -205,9 +230,6 @@ func (s *scanner) runScan(ctx context.Context) error {
 	call.End()
 	if err != nil {
 		return wrapReadError("read the metadata of the published directory", err)
-	}
-	if s.isMovePending, err = s.Cache.IsMovePending(); err != nil {
-		return err
 	}
 	s.rootDevice = rootStat.Device
 	s.isDeferring = s.Mode == ModeIndex || s.Mode == ModeDetect && s.ReportDeferral != nil
@@ -436,7 +458,7 @@ func (s *scanner) walkDirectory(ctx context.Context, path string) error {
 		e.addDirectory(path, directory, stat, isEmpty, old)
 		return e.flushResults(ctx)
 	default:
-		s.noteAbsence(path)
+		s.noteAbsence(path, readErr)
 	}
 	return nil
 }

@@ -387,7 +387,7 @@ func TestFileIsReadOneTickAfterItsExaminationWhateverItsAge(t *testing.T) {
 		require.NoError(t, err)
 		s.Root = root
 		// The absent mount point makes the first access to the file end the call.
-		pending := pendingPath{knownPath{path: "mount/file"}, dataset.Stat{CtimeNanos: ctime.UnixNano()}}
+		pending := pendingPath{knownPath: knownPath{path: "mount/file"}, stat: dataset.Stat{CtimeNanos: ctime.UnixNano()}}
 		_, err = s.readChunk(ctx, []pendingPath{pending}, start, 1)
 		root.Close()
 		cancel()

@@ -15,7 +15,7 @@ import (
 // A key starts with one of these bytes. All but the checkpoint continue with a collection ID.
 const (
 	keyMoveCount      = 'b'
-	keyPendingMove    = 'B'
+	keyCtimeLimit     = 'B' // then the path
 	keyCheckpoint     = 'c' // then the shard, unless it is the publisher's
 	keyListing        = 'd' // then the path
 	keyHash           = 'h' // then a prefix of the hash, and the path

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
 )
 
 // BeginMove discards what describes the collection's former directory, unless the last call had moveCount too. The
@@ -14,19 +16,31 @@ func (c Collection) BeginMove(moveCount uint64) error {
 		return err
 	}
 	return c.database.commitBatch(func(batch *pebble.Batch) {
-		c.deleteKeys(batch, keyRecord, keyRootRecord, keyReconciled, keyMountPoint, keyMount, keyHashCheckpoint)
+		c.deleteKeys(batch, keyRecord, keyRootRecord, keyReconciled, keyMountPoint, keyMount, keyHashCheckpoint, keyCtimeLimit)
 		_ = batch.Set(c.getKey(keyMoveCount, ""), binary.AppendUvarint(nil, moveCount), nil)
-		_ = batch.Set(c.getKey(keyPendingMove, ""), []byte{1}, nil)
+		_ = batch.Set(c.getKey(keyCtimeLimit, ""), []byte{1}, nil)
 	})
 }
 
-// IsMovePending reports whether no FinishMove has followed the last move.
-func (c Collection) IsMovePending() (bool, error) {
-	value, err := c.database.getValue(c.getKey(keyPendingMove, ""))
-	return value != nil, err
+// GetCtimeLimits returns, by the path of the root or a mount point, the directories that may be incomplete copies. A
+// record beneath one describes the former directory unless its ctime exceeds the limit.
+func (c Collection) GetCtimeLimits() (map[string]int64, error) {
+	limits, prefix := map[string]int64{}, c.getKey(keyCtimeLimit, "")
+	return limits, c.scanRange(prefix, kv.GetPrefixEnd(prefix), func(key, value []byte) error {
+		limit, _ := binary.Uvarint(value)
+		limits[string(key[keyPrefixSize:])] = int64(limit)
+		return nil
+	})
 }
 
-// FinishMove states that the index has nothing that only the former directory had.
-func (c Collection) FinishMove() error {
-	return c.database.commitBatch(func(batch *pebble.Batch) { _ = batch.Delete(c.getKey(keyPendingMove, ""), nil) })
+// SetCtimeLimit adds path to the result of GetCtimeLimits. limitNanos must not be negative.
+func (c Collection) SetCtimeLimit(path string, limitNanos int64) error {
+	return c.database.commitBatch(func(batch *pebble.Batch) {
+		_ = batch.Set(c.getKey(keyCtimeLimit, path), binary.AppendUvarint(nil, uint64(limitNanos)), nil)
+	})
+}
+
+// DeleteCtimeLimits states that the index has nothing that only a former directory had.
+func (c Collection) DeleteCtimeLimits() error {
+	return c.database.commitBatch(func(batch *pebble.Batch) { c.deleteKeys(batch, keyCtimeLimit) })
 }

@@ -1,0 +1,148 @@
+package scan
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
+	"github.com/fedstore/fedstore/internal/server/agent/statcache"
+)
+
+// The root or a mount point may be an incomplete copy of what was indexed: after a move, after it was refused as empty, and
+// if its recorded files are there only as copies, which is all that a scan can tell after the loss of the cache. An entry that
+// no scan has found in it is deleted only with Job.ConfirmDeletions, until a scan of the whole tree finds every entry.
+
+// maxArchiveCheckCount bounds the absent paths of one scan for which a core is asked whether they are archived.
+const maxArchiveCheckCount = 1024
+
+var errAbsentFromCopy = errcode.New(errcode.Other, "the directory lacks this path, and may be an incomplete copy or restore: "+
+	"nothing was deleted from the index; copy or fetch it there, or publish with --confirm-deletions")
+
+// incompleteCopies is the state of one scan. It is safe for concurrent use.
+type incompleteCopies struct {
+	mutex sync.Mutex
+	// ctimeLimits is the result of statcache.Collection.GetCtimeLimits, with this scan's additions.
+	ctimeLimits       map[string]int64
+	rootCheck         sync.Once
+	archiveCheckCount atomic.Int64
+}
+
+// markAsCopy withholds the deletion of all present records beneath path.
+func (s *scanner) markAsCopy(path string) error {
+	var limitNanos int64
+	for cached, err := range s.snapshot.ListRecords(dataset.JoinPath(path, "")) {
+		if err != nil {
+			return err
+		}
+		limitNanos = max(limitNanos, cached.CtimeNanos)
+	}
+	s.copies.mutex.Lock()
+	s.copies.ctimeLimits[path] = limitNanos
+	s.copies.mutex.Unlock()
+	if s.Mode == ModeCount {
+		return nil
+	}
+	return s.Cache.SetCtimeLimit(path, limitNanos)
+}
+
+// markIfCopied calls markAsCopy if some of the first recorded files beneath path are copies, and none is the original. A
+// record from the index proves no original, and counts only on a mount that is new to the cache.
+func (s *scanner) markIfCopied(path string, isNewMount bool) error {
+	hasCopy, hasOriginal, fileCount := false, false, 0
+	// Another mount says nothing about this one, and may hang.
+	isSkipped := func(filePath string) bool { return s.isBeneathOtherMount(filePath, path) }
+	err := s.probeFiles(path, isSkipped, func(probed probedFile) bool {
+		if probed.err == nil && probed.IsExamined() {
+			// A file system may give the inode number of a deleted file to its copy. DistrustRecords clears the ctime.
+			hasOriginal = probed.stat.CtimeNanos == probed.CtimeNanos || !isNewMount && probed.stat.Inode == probed.Inode &&
+				(probed.CtimeNanos == 0 || !probed.birthTime.After(time.Unix(0, probed.CtimeNanos)))
+		}
+		hasCopy = hasCopy || probed.seemsUnchanged() && (isNewMount || probed.IsExamined())
+		fileCount++
+		return !hasOriginal && (fileCount < maxProbedFileCount || isNewMount && !hasCopy)
+	})
+	if err != nil || hasOriginal || !hasCopy {
+		return err
+	}
+	return s.markAsCopy(path)
+}
+
+// isUnconfirmed reports whether record, that of path, describes a directory that a copy has replaced.
+func (s *scanner) isUnconfirmed(path string, record *statcache.Record) bool {
+	s.copies.mutex.Lock()
+	defer s.copies.mutex.Unlock()
+	for directory, limitNanos := range s.copies.ctimeLimits {
+		if record.CtimeNanos <= limitNanos && names.IsWithin([]byte(path), []byte(directory)) {
+			return !s.ConfirmDeletions
+		}
+	}
+	return false
+}
+
+// withholdDeletion reports whether old, the record of a path that is absent, must stay. It then names the outermost
+// absent directory, or path, as a failure.
+func (s *scanner) withholdDeletion(path string, old *statcache.Record) bool {
+	if s.ConfirmDeletions {
+		return false
+	}
+	// The root may have been emptied and partly restored between two scans.
+	s.copies.rootCheck.Do(func() {
+		if !s.isUnconfirmed(path, old) {
+			_ = s.markIfCopied("", false) // A failed cache also refuses the deletion.
+		}
+	})
+	if !s.isUnconfirmed(path, old) {
+		return false
+	}
+	for parent, _ := dataset.SplitPath(path); parent != "" && s.isDirectoryAbsent(parent); parent, _ = dataset.SplitPath(path) {
+		path = parent
+	}
+	_, isChecked := s.archiveChecks.Load(path)
+	if (isChecked || s.copies.archiveCheckCount.Add(1) <= maxArchiveCheckCount) && s.isArchived(path) {
+		return false
+	}
+	s.reportDirectory(path, errAbsentFromCopy)
+	return true
+}
+
+// hasWithheldDescendant reports whether withholdDeletion keeps a record beneath the empty directory at path, which the
+// index must then not call empty.
+func (s *scanner) hasWithheldDescendant(path string) bool {
+	if !s.isUnconfirmed(path, &statcache.Record{}) {
+		return false
+	}
+	for cached, err := range s.snapshot.ListRecords(dataset.JoinPath(path, "")) {
+		if err != nil || s.isUnconfirmed(cached.Path, &cached.Record) && !s.Filter.CoversEntry(cached.Path, cached.Type.IsDirectory()) {
+			return !s.isArchived(path)
+		}
+	}
+	return false
+}
+
+// confirmCopies follows a scan of the whole tree that had no failure, or that confirmed deletions. ctimeLimits are those
+// that it has applied. A concurrent scan may have set others.
+func confirmCopies(ctx context.Context, job Job, ctimeLimits map[string]int64) error {
+	current, err := job.Cache.GetCtimeLimits()
+	if err != nil || len(current) == 0 || !maps.Equal(current, ctimeLimits) {
+		return err
+	}
+	if job.Commit != nil {
+		if err := job.Commit(ctx); err != nil {
+			return err
+		}
+	}
+	return job.Cache.DeleteCtimeLimits()
+}
+
+// isBeneathOtherMount reports whether a mount point beneath directory contains path.
+func (s *scanner) isBeneathOtherMount(path, directory string) bool {
+	return slices.ContainsFunc(s.mountPoints, func(mountPoint string) bool {
+		return len(mountPoint) > len(directory) && dataset.IsBeneath(path, mountPoint)
+	})
+}

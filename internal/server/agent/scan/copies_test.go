@@ -1,0 +1,73 @@
+//go:build linux
+
+package scan
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/server/agent/statcache"
+)
+
+func TestPartlyRestoredRootDeletesNothing(t *testing.T) {
+	for name, interveneWhileEmpty := range map[string]func(*fixture){
+		"unobserved": func(*fixture) {},
+		"refused":    func(f *fixture) { require.ErrorIs(t, f.runScan(Job{}), errEmptyRoot) },
+		"lost cache": func(f *fixture) {
+			former := f.cache
+			f.cache = openDatabase(t).GetCollection(1)
+			for path := range f.index {
+				record, err := former.GetRecord(path)
+				require.NoError(t, err)
+				unexamined := statcache.NewRecord(record.ToFileVersion(path))
+				require.NoError(t, f.cache.ApplyChanges([]statcache.Change{{Path: path, Record: &unexamined}}, nil))
+			}
+		},
+	} {
+		f := newFixture(t)
+		for _, path := range []string{"a/first", "a/second", "b/third"} {
+			f.writeFile(path, 1, 10)
+		}
+		require.NoError(t, f.runScan(Job{}))
+		expected := f.listExpectedEntries()
+		require.NoError(t, os.RemoveAll(f.getPath("a")))
+		require.NoError(t, os.RemoveAll(f.getPath("b")))
+		interveneWhileEmpty(f)
+		time.Sleep(fineTick)
+
+		f.writeFile("a/first", 1, 10)
+		for range 2 {
+			require.NoError(t, f.runScan(Job{}))
+			require.Equal(t, expected, f.index, name)
+			require.ElementsMatch(t, []string{"a/second", "b"}, f.failures, name)
+		}
+
+		f.writeFile("a/second", 1, 10)
+		f.writeFile("b/third", 1, 10)
+		require.NoError(t, f.runScan(Job{}))
+		require.NoError(t, os.RemoveAll(f.getPath("b")))
+		require.NoError(t, f.runScan(Job{}))
+		require.Equal(t, f.listExpectedEntries(), f.index, name)
+		require.Empty(t, f.failures, name)
+	}
+}
+
+func TestRootWithOnlyUnindexedEntriesIsEmpty(t *testing.T) {
+	f := newFixture(t, "file")
+	require.NoError(t, os.Remove(f.getPath("file")))
+	require.NoError(t, os.Mkdir(f.getPath("lost+found"), 0o700))
+	f.writeFile(".fedstore-mirror/records", 1, 1)
+	require.ErrorIs(t, f.runScan(Job{}), errEmptyRoot)
+}
+
+func TestDeletionAfterAChangeOfEveryCtimeNeedsNoConfirmation(t *testing.T) {
+	f := newFixture(t, "deleted", "kept")
+	require.NoError(t, os.Chmod(f.getPath("kept"), 0o600))
+	require.NoError(t, os.Remove(f.getPath("deleted")))
+	f.recordEndedSession("", time.Now())
+	require.NoError(t, f.runScan(Job{}))
+	require.Equal(t, f.listExpectedEntries(), f.index)
+}

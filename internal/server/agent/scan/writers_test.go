@@ -1,0 +1,92 @@
+//go:build linux
+
+package scan
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/timing"
+)
+
+func newProtectJob() Job { return Job{Captures: NewCaptures(nil, nil)} }
+
+func TestProtectWaitsForAWriterThatPauses(t *testing.T) {
+	for _, flags := range []int{os.O_WRONLY, os.O_WRONLY | os.O_TRUNC} {
+		for _, firstSize := range []int{0, 5} {
+			f := newFixture(t, "state")
+			writer, err := os.OpenFile(f.getPath("state"), flags, 0)
+			require.NoError(t, err)
+			_, err = writer.Write(bytes.Repeat([]byte{1}, firstSize))
+			require.NoError(t, errors.Join(err, os.Chtimes(f.getPath("state"), time.Time{}, time.Now())))
+			closed := make(chan struct{})
+			time.AfterFunc(300*time.Millisecond, func() {
+				defer close(closed)
+				_, err := writer.WriteString("rest")
+				assert.NoError(t, errors.Join(err, writer.Close()))
+			})
+			require.NoError(t, f.runScan(newProtectJob()))
+			<-closed
+			require.Equal(t, f.listExpectedEntries(), f.index)
+		}
+	}
+}
+
+func TestFileThatAnOpenWriterKeepsChangingIsUnstable(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "state")
+	writer, err := os.OpenFile(f.getPath("state"), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer writer.Close()
+	overwrite := func() { _, _ = writer.WriteAt([]byte{1}, 0) }
+	overwrite()
+	defer timing.RepeatInBackground(400*time.Millisecond, overwrite)()
+	require.NoError(t, f.runScan(newProtectJob()))
+	require.Equal(t, []string{"state"}, f.unstable)
+}
+
+func TestCaptureOfAMappedFileOnOverlayfsIsUnstable(t *testing.T) {
+	f := newFixture(t)
+	options := fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s", t.TempDir(), t.TempDir(), t.TempDir())
+	if err := syscall.Mount("overlay", f.root, "overlay", 0, options); err != nil {
+		t.Skipf("mounting is not permitted: %v", err)
+	}
+	t.Cleanup(func() { _ = syscall.Unmount(f.root, syscall.MNT_DETACH) })
+	f.writeFile("mapped", 1, 10)
+	paths := map[string]bool{"mapped": true}
+	job := Job{Captures: NewCaptures(nil, paths)}
+	require.NoError(t, f.runScan(job))
+	require.Empty(t, job.Captures.ListUnstablePaths())
+
+	file, err := os.OpenFile(f.getPath("mapped"), os.O_RDWR, 0)
+	require.NoError(t, err)
+	mapping, err := syscall.Mmap(int(file.Fd()), 0, 10, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	require.NoError(t, errors.Join(err, file.Close()))
+	defer func() { assert.NoError(t, syscall.Munmap(mapping)) }()
+	stop := make(chan struct{})
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		for counter := uint64(0); ; counter++ {
+			select {
+			case <-stop:
+				return
+			default:
+				copy(mapping, fmt.Sprint(counter))
+			}
+		}
+	}()
+	err = f.runScan(job)
+	close(stop)
+	<-stopped
+	require.NoError(t, err)
+	require.Equal(t, []string{"mapped"}, job.Captures.ListUnstablePaths())
+}
