@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/copystate"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -38,7 +39,7 @@ type Entry struct {
 	// Mode and ModificationTime of a directory that has entries are zero if they were not indexed.
 	Mode             fs.FileMode
 	ModificationTime time.Time
-	// Durable is set if this version has a saved durable copy.
+	// Durable is set if this version has a saved durable copy: one that is not lost, released, unverified or unstable.
 	Durable bool
 	// Archived is set if an archive holds that copy, and ArchiveOnly if the collection has the version only for that reason.
 	Archived, ArchiveOnly bool
@@ -52,6 +53,8 @@ type Entry struct {
 	Missing bool
 	// Unstable is set if the file kept changing while this version was saved, so that it may mix several.
 	Unstable bool
+	// Unverified is set if its copy is kept, but the protect that saved it has not finished.
+	Unverified bool
 	// Superseded is set if the origin no longer has this version.
 	Superseded bool
 	// Withdrawn is set for an item that stays in the list of a frozen project or a tag, but cannot be read.
@@ -60,6 +63,8 @@ type Entry struct {
 	Region                                string
 	ProtectTime, RetainUntil, DeleteAfter time.Time
 
+	// isCopyKept is set if something refers to a copy that is not lost, whether or not that is Durable.
+	isCopyKept bool
 	// isCopyDeleted is set in a snapshot whose copy of the entry was released, and has been deleted.
 	isCopyDeleted bool
 	// isWithheld is set if Withdrawn lasts only until the owner of its collection confirms the entry.
@@ -69,12 +74,12 @@ type Entry struct {
 }
 
 func toEntry(entry *pb.Entry) Entry {
-	file := entry.GetFile()
+	file, state := entry.GetFile(), copystate.ClassifyEntry(entry)
 	converted := Entry{
 		Path: string(entry.GetPath()), Type: TypeFile, Size: file.GetSize(), Hash: hex.EncodeToString(file.GetHash()),
-		Mode: fs.FileMode(file.GetMode()) & fs.ModePerm, Durable: entry.GetDurable(), Superseded: entry.GetSuperseded(),
+		Mode: fs.FileMode(file.GetMode()) & fs.ModePerm, Durable: state == copystate.Saved, Superseded: entry.GetSuperseded(),
 		CopyLost: entry.GetIsCopyLost(), Missing: errcode.Code(entry.GetFailure().GetCode()) == errcode.Corrupt && !entry.GetIsUnstable(),
-		Unstable:  entry.GetIsUnstable(),
+		Unstable: entry.GetIsUnstable() && state != copystate.Absent, Unverified: state == copystate.Unverified, isCopyKept: entry.GetDurable() && !entry.GetIsCopyLost(),
 		Withdrawn: entry.GetIsWithdrawn(), isCopyDeleted: errcode.Code(entry.GetFailure().GetCode()) == errcode.NotFound,
 		Archived: entry.GetIsArchived(), ArchiveOnly: entry.GetIsArchiveOnly(),
 		CopyOffline: entry.GetIsCopyOffline(), Region: entry.GetRegion(), ProtectTime: fromNanos(entry.GetProtectedNs()),

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/fedstore/fedstore/internal/base/copystate"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -262,13 +263,15 @@ func (r *protectRun) scanForeignFiles(ctx context.Context, path string, refusal 
 func (r *protectRun) checkForeignCopy(entry Entry, innerRegions []string, refusal error) error {
 	switch {
 	case entry.Withdrawn:
-	case !entry.Durable:
+	case !entry.isCopyKept:
 		return refusal
 	case entry.Unstable:
 		return errcode.New(errcode.Corrupt, "its copy is unstable, so it may mix several versions, and %s", refusal.Error())
 	case !entry.DeleteAfter.IsZero():
 		return fmt.Errorf("its copy will be deleted after %s, and %w",
 			entry.DeleteAfter.UTC().Format(time.RFC3339), refusal)
+	case !entry.Durable:
+		return fmt.Errorf("%s, and %w", copystate.Unverified.Explain(), refusal)
 	case r.options.Region != "" && !slices.Contains(innerRegions, entry.Region) &&
 		!region.IsInside(r.client.profile.Trust.GetRegistry().GetSites(), entry.Region, r.options.Region):
 		return errcode.New(errcode.Placement, "it is saved in region %q, which is not inside region %q, and %s",

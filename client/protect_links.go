@@ -44,7 +44,7 @@ func (c *Client) newPinnedTree(ctx context.Context, cancel context.CancelCauseFu
 		return resolved, cmp.Or(context.Cause(ctx), err)
 	}
 	readTarget := func(link Entry) (*pb.LinkTarget, error) {
-		if link.linkTarget != nil || link.Withdrawn || !link.Durable {
+		if link.linkTarget != nil || link.Withdrawn || !link.isCopyKept {
 			return link.linkTarget, nil // A link without a copy fails by itself.
 		}
 		// The index has no targets before federation version 4.

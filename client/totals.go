@@ -15,6 +15,8 @@ type Totals struct {
 	FileCount, TotalBytes            uint64
 	DurableFileCount, DurableBytes   uint64
 	ArchivedFileCount, ArchivedBytes uint64
+	// LostFileCount counts the files whose copies are lost.
+	LostFileCount uint64
 	// The other fields need TotalsOptions.StoredBytes, and are set for the owner of a collection, unless it selects a snapshot.
 	// HistoryBytes is the size of all other versions that have a copy.
 	HistoryBytes uint64
@@ -81,7 +83,7 @@ func (c *Client) readTotals(ctx context.Context, request *pb.TotalsRequest) (res
 			results = append(results, Totals{
 				FileCount: totals.FileCount, TotalBytes: totals.TotalBytes, DurableFileCount: totals.DurableFileCount,
 				DurableBytes: totals.DurableBytes, ArchivedFileCount: totals.ArchivedFileCount, ArchivedBytes: totals.ArchivedBytes,
-				HistoryBytes: totals.HistoryBytes, StoredBytes: totals.StoredBytes,
+				HistoryBytes: totals.HistoryBytes, StoredBytes: totals.StoredBytes, LostFileCount: totals.LostFileCount,
 			})
 		}
 		staleness = time.Duration(page.StalenessNs)
@@ -119,5 +121,6 @@ func (c *Client) addDirectoryTotals(ctx context.Context, request *pb.TotalsReque
 func (e *Entry) SetTotals(totals Totals) {
 	e.Totals, e.Size = &totals, totals.TotalBytes
 	e.Durable = totals.FileCount > 0 && totals.DurableFileCount == totals.FileCount
+	e.CopyLost = totals.LostFileCount > 0
 	e.Archived = totals.FileCount > 0 && totals.ArchivedFileCount == totals.FileCount
 }

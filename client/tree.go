@@ -38,8 +38,10 @@ type TreeOptions struct {
 	Version ProjectVersion
 }
 
-// HasCopy reports whether the entry has a durable copy, even one that is released or offline.
-func (e Entry) HasCopy() bool { return e.Durable || e.CopyOffline || !e.DeleteAfter.IsZero() }
+// HasCopy reports whether the entry has a durable copy, even one that is released, unverified, unstable or offline.
+func (e Entry) HasCopy() bool {
+	return e.Durable || e.isCopyKept || e.CopyOffline || !e.DeleteAfter.IsZero()
+}
 
 // IsUnreadable reports whether the entry is withdrawn, or neither its origin nor a copy has its content.
 func (e Entry) IsUnreadable() bool {
@@ -110,7 +112,6 @@ func (t *Tree) ReadEntries(ctx context.Context, visit func(entry Entry, writeCon
 // toFetchedEntry converts an entry of Catalog.ResolveFetch to what a listing has for it.
 func toFetchedEntry(fetched *pb.Entry) Entry {
 	entry := toEntry(fetched)
-	entry.Durable = entry.Durable && !entry.CopyLost
 	if fetched.GetFile().GetType() == pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY {
 		entry.Type, entry.Hash, entry.HasEntries = TypeDirectory, "", true
 	}

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/fedstore/fedstore/internal/base/copystate"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
@@ -17,8 +18,8 @@ import (
 // VerifyRequest describes a read of durable copies that writes nothing.
 type VerifyRequest struct {
 	Query *pb.ResolveFetchRequest
-	// SelectsEntry, if set, chooses the files and symbolic links to read. One without a copy fails regardless, unless
-	// IgnoresEntry is true for it.
+	// SelectsEntry, if set, chooses the files and symbolic links to read. One without a saved copy fails regardless, and
+	// one whose copy is offline is read regardless, unless IgnoresEntry is true for it.
 	SelectsEntry, IgnoresEntry func(*pb.Entry) bool
 	Counters                   *Counters
 	// ReportFailure is called, concurrently, for each entry that fails.
@@ -39,6 +40,7 @@ type verification struct {
 // VerifyCopies reads, decrypts and checks the durable copy of each file and symbolic link of the query. Its error
 // concerns the call as a whole: it is nil if only single entries failed.
 func (e *Engine) VerifyCopies(ctx context.Context, request VerifyRequest) error {
+	request.Query.IncludesCopyState = true
 	v := &verification{request: request, active: semaphore.NewWeighted(maxActiveWeight), transfer: &transfer{
 		Engine: e, query: request.Query, source: SourceDurable, counters: request.Counters, progress: &watchdog.Clock{},
 		tables: &tableCache{},
@@ -77,19 +79,19 @@ func (v *verification) reportFailure(entry *pb.Entry, err error) {
 
 // checkEntry reports whether entry must be read.
 func (v *verification) checkEntry(entry *pb.Entry) bool {
-	switch {
+	switch state := copystate.ClassifyEntry(entry); {
 	case v.request.IgnoresEntry != nil && v.request.IgnoresEntry(entry):
 	case entry.Failure != nil && !entry.IsUnstable:
 		v.reportFailure(entry, errcode.FromFailure(entry.Failure))
 	case destination.IsDirectory(entry.GetFile()):
 	case len(entry.Extents) == 0:
 		v.reportFailure(entry, errNoDurableCopy)
-	case entry.DeleteAfterNs != 0:
-		v.reportFailure(entry, errcode.New(errcode.NotFound, "its copy has been released, and will be deleted"))
-	case entry.IsUnverified:
-		v.reportFailure(entry, errcode.New(errcode.NotFound, "its copy is from a protect that has not finished"))
+	case state == copystate.Lost, state == copystate.Unstable:
+		v.reportFailure(entry, errcode.New(errcode.Corrupt, "%s", state.Explain()))
+	case state != copystate.Saved:
+		v.reportFailure(entry, errcode.New(errcode.NotFound, "%s", state.Explain()))
 	default:
-		return v.request.SelectsEntry == nil || v.request.SelectsEntry(entry)
+		return v.request.SelectsEntry == nil || entry.IsCopyOffline || v.request.SelectsEntry(entry)
 	}
 	return false
 }

@@ -21,7 +21,15 @@ func (f *fixture) createStudy() {
 }
 
 func (f *fixture) countSavedItems() int {
-	return strings.Count(string(f.runCommand(0, "find", "study:", "--json").Stdout), `"durable":true`)
+	return f.countItems(`"durable":true`)
+}
+
+func (f *fixture) countKeptItems() int {
+	return f.countSavedItems() + f.countItems(`"unverified":true`)
+}
+
+func (f *fixture) countItems(field string) int {
+	return strings.Count(string(f.runCommand(0, "find", "study:", "--json").Stdout), field)
 }
 
 func TestOneJobProtectsEveryCollectionOfAProject(t *testing.T) {
@@ -57,9 +65,9 @@ func TestJobOfAProjectEndsInEveryCollection(t *testing.T) {
 		f.createStudy()
 		jobID := f.startJob("study:", "--detach", "--limit-mbit", "1")
 		require.Contains(f.t, string(f.runCommand(0, "job", "cancel", jobID).Stdout), "cancelled")
-		savedCount := f.countSavedItems()
+		savedCount := f.countKeptItems()
 		time.Sleep(interval)
-		require.Equal(f.t, savedCount, f.countSavedItems())
+		require.Equal(f.t, savedCount, f.countKeptItems())
 		require.Less(f.t, savedCount, 4)
 
 		jobID = f.startJob("study:", "--detach", "--limit-mbit", "1")

@@ -25,7 +25,7 @@ func TestProtectCancelsAReleaseDespiteAFailedUpload(t *testing.T) {
 
 	require.NoError(t, c.DestroyTarget(t.Context(), holder))
 	require.Contains(t, string(c.runCommand(5, "protect", c.getProject()+":").Stderr), "no longer exists at its origin")
-	var item struct{ Durable bool }
+	var item copyStatus
 	require.NoError(t, c.runCommand(0, "stat", c.getProject()+":survey/table", "--json").DecodeJSON(&item))
-	require.True(t, item.Durable)
+	require.Equal(t, copyStatus{Unverified: true}, item)
 }

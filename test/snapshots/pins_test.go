@@ -95,9 +95,9 @@ func TestProtectCancelsTheReleaseOfADegradedCopy(t *testing.T) {
 	c.runCommand(0, "unprotect", c.name+":table")
 	for range 2 {
 		require.Contains(t, string(c.runCommand(4, "protect", c.getProject()+":").Stderr), "its durable copy is kept")
-		var item struct{ Durable bool }
+		var item copyStatus
 		require.NoError(t, c.runCommand(0, "stat", c.getProject()+":degraded/table", "--json").DecodeJSON(&item))
-		require.True(t, item.Durable)
+		require.Equal(t, copyStatus{Unverified: true}, item)
 	}
 	require.NoError(t, c.StartTarget(t.Context(), store))
 	waitForDegradedCount(0)

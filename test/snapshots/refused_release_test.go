@@ -30,7 +30,7 @@ func TestUnprotectThatReleasesNoFileOfAProjectDoesNotFailItsProtect(t *testing.T
 	running.Stdout, running.Stderr = &output, &output
 	require.NoError(t, running.Start())
 	simtest.WaitUntil(t, func() error {
-		if !c.getCopyStatus("early:table").Durable {
+		if !c.getCopyStatus("early:table").isKept() {
 			return errors.New("early:table has no copy")
 		}
 		return nil

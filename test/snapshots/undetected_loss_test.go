@@ -74,7 +74,7 @@ func TestProtectRefusesAReleasedCopyOfASiteThatHasJustFailed(t *testing.T) {
 
 	require.NoError(t, c.DestroyTarget(t.Context(), holder))
 	require.Contains(t, string(c.runCommand(4, "protect", c.getProject()+":").Stderr), "its durable copy is kept")
-	var item struct{ Durable bool }
+	var item copyStatus
 	require.NoError(t, c.runCommand(0, "stat", c.getProject()+":survey/table", "--json").DecodeJSON(&item))
-	require.True(t, item.Durable)
+	require.Equal(t, copyStatus{Unverified: true}, item)
 }

@@ -13,9 +13,12 @@ import (
 )
 
 type copyStatus struct {
-	Durable     bool
-	RetainUntil string `json:"retain_until"`
+	Durable, Unverified bool
+	RetainUntil         string `json:"retain_until"`
 }
+
+// isKept reports whether the copy is not released, whether or not its protect has finished.
+func (s copyStatus) isKept() bool { return s.Durable || s.Unverified }
 
 func (c *collection) getCopyStatus(operand string) (status copyStatus) {
 	c.t.Helper()
@@ -53,7 +56,7 @@ func TestSavedFilesSurviveTwoLossesBesidesAStoreThatFailedBeforeTheExit(t *testi
 	running.Stdout, running.Stderr = &output, &output
 	require.NoError(t, running.Start())
 	simtest.WaitUntil(t, func() error {
-		if !c.getCopyStatus("early:table").Durable {
+		if !c.getCopyStatus("early:table").isKept() {
 			return errors.New("early:table has no copy")
 		}
 		return nil
@@ -84,7 +87,7 @@ func TestSavedFilesSurviveTwoLossesBesidesAStoreThatFailedBeforeTheExit(t *testi
 	c.runCommand(0, "project", "add", "running", "early:added")
 	_, err = c.RunCommand(t.Context(), c.GetUserProfile(ownerSite), "protect", "running:", "--timeout", "3s")
 	require.Error(t, err, "two stores are left")
-	require.True(t, c.getCopyStatus("late:table").Durable, "the release is cancelled before any upload")
+	require.True(t, c.getCopyStatus("late:table").isKept(), "the release is cancelled before any upload")
 }
 
 func TestFailedProtectCancelsReleasesAndSetsNoRetention(t *testing.T) {
@@ -101,11 +104,11 @@ func TestFailedProtectCancelsReleasesAndSetsNoRetention(t *testing.T) {
 	require.NoError(t, os.Link(large.getPath("table"), survey.getPath("very-large")))
 	c.runCommand(0, "unprotect", "survey:table")
 	c.runCommand(6, "protect", "study:", "--region", "unknown")
-	require.False(t, c.getCopyStatus("survey:table").Durable, "a refused region cancels no release")
+	require.False(t, c.getCopyStatus("survey:table").isKept(), "a refused region cancels no release")
 	for _, operand := range []string{"survey:", "study:"} {
 		for range 2 { // The second protect finds a copy that is not released.
 			c.runCommand(6, "protect", operand, "--retain-until", "2200-01-01")
-			require.Equal(t, copyStatus{Durable: true}, c.getCopyStatus("survey:table"), operand)
+			require.Equal(t, copyStatus{Unverified: true}, c.getCopyStatus("survey:table"), operand)
 		}
 		c.runCommand(0, "unprotect", "survey:table")
 	}

@@ -316,7 +316,7 @@ func (w *world) newProjectPathProtect(user, project, subtree string, flags ...st
 		for _, collection := range collections {
 			if items := (itemSet{s, project, collection}).getTree(); s.requireOwner(user, collection) == mustSucceed && o.result.ExitCode == 0 {
 				s.restrictLinkTargets(collection, items, slices.DeleteFunc(slices.Clone(filePaths), func(leaf string) bool {
-					return earlierCopies[fileVersion{collection, leaf, items[leaf]}].Durable || !isWithin(collection+"/"+leaf, subtree)
+					return earlierCopies[fileVersion{collection, leaf, items[leaf]}].hasKeptCopy() || !isWithin(collection+"/"+leaf, subtree)
 				}))
 			}
 		}

@@ -63,10 +63,10 @@ func (w *world) adoptSnapshotEntries(collection string) {
 				keys = append(keys, newPathFact(kindLatest, collection, leaf))
 			}
 			for _, key := range keys {
-				if listed := w.copies[version]; s[key] == unknown && entry.Durable && !entry.Unstable && listed.Durable && !listed.Unstable && !w.mayHaveLostStripes {
+				if listed := w.copies[version]; s[key] == unknown && entry.hasKeptCopy() && !entry.Unstable && listed.hasKeptCopy() && !listed.Unstable && !w.mayHaveLostStripes {
 					s[key] = version.content
 				}
-				mayBeDeleted := s[fileVersion{collection, leaf, s[key]}.getFact(kindReleased)] != "" && !entry.Durable
+				mayBeDeleted := s[fileVersion{collection, leaf, s[key]}.getFact(kindReleased)] != "" && !entry.hasKeptCopy()
 				w.requireThat(s[key] == unknown || s[key] == version.content || mayBeDeleted,
 					"snapshot %s lists %q, but %v is %q", id, version.content, key, s[key])
 			}

@@ -32,10 +32,15 @@ func newFact(kind, name string) fact           { return fact{kind: kind, name: n
 func newPathFact(kind, name, path string) fact { return fact{kind: kind, name: name, path: path} }
 
 type listedEntry struct {
-	Path, Type, Hash, Region, State        string
-	Durable, Withdrawn, Archived, Unstable bool
-	DeleteAfter                            string `json:"delete_after"`
-	RetainUntil                            string `json:"retain_until"`
+	Path, Type, Hash, Region, State                    string
+	Durable, Withdrawn, Archived, Unstable, Unverified bool
+	DeleteAfter                                        string `json:"delete_after"`
+	RetainUntil                                        string `json:"retain_until"`
+}
+
+// hasKeptCopy reports whether the entry has a copy that is neither lost nor released.
+func (e listedEntry) hasKeptCopy() bool {
+	return e.Durable || e.Unverified || e.Unstable && e.DeleteAfter == ""
 }
 
 type federationStatus struct {
@@ -246,7 +251,7 @@ func (w *world) observeCopies(observed observation, profile, collection string) 
 		if entry.State == "current" {
 			w.indexes[collection][entry.Path] = version.content
 		}
-		if entry.Durable || entry.DeleteAfter != "" {
+		if entry.hasKeptCopy() || entry.DeleteAfter != "" {
 			w.copies[version] = entry
 			observed.addValue(version.getFact(kindArchived), formatFlag(entry.Archived))
 		}

@@ -83,7 +83,7 @@ func buildDetachedProtect(w *world) *operation {
 // listDurableVersions returns the versions that had a copy, which is not released, at the last observation.
 func (w *world) listDurableVersions() (versions []string) {
 	for version, listed := range w.copies {
-		if listed.Durable && listed.DeleteAfter == "" {
+		if listed.hasKeptCopy() {
 			versions = append(versions, fmt.Sprint(version))
 		}
 	}

@@ -44,7 +44,7 @@ func (w *world) checkMirror(version string) {
 	items := w.state.listItemVersions(version)
 	if len(items) == 0 || w.hasWithdrawals[version] || w.mayHaveLostStripes || slices.ContainsFunc(items, func(item fileVersion) bool {
 		isCurrent := w.indexes[item.collection][item.path] == item.content && w.trees[item.collection][item.path] == item.content
-		return !w.copies[item].Durable && (!isCurrent || !w.state.isScanned(item.collection)) || w.copies[item].Unstable
+		return !w.copies[item].hasKeptCopy() && (!isCurrent || !w.state.isScanned(item.collection)) || w.copies[item].Unstable
 	}) {
 		return
 	}
@@ -87,7 +87,7 @@ func (w *world) checkVerification(version string) {
 	}
 	_, err := w.runQuery(w.getProfile(w.getOwner(strings.Split(version, "@")[0])), append([]string{"verify"}, formatTarget(version, "")...)...)
 	lacksCopy := slices.ContainsFunc(items, func(item fileVersion) bool { return !w.copies[item].Durable })
-	isUncertain := slices.ContainsFunc(items, func(item fileVersion) bool { return w.copies[item].DeleteAfter != "" || w.copies[item].Unstable })
+	isUncertain := slices.ContainsFunc(items, func(item fileVersion) bool { return w.copies[item].DeleteAfter != "" })
 	w.requireThat(lacksCopy == (err != nil) || isUncertain, "an item of %s lacks a copy: %t, but 'verify' returns %v", version, lacksCopy, err)
 }
 
@@ -142,7 +142,7 @@ func (w *world) checkPartialProtect(o *operation, versions []fileVersion) {
 		})
 		mayFail := strings.HasPrefix(version.content, linkPrefix) || w.getIndexedTree(w.state, collection)[version.path] != version.content ||
 			slices.Contains(w.listRestrictableLeaves(collection), version.path) || isWithin(version.path, otherRegionDirectory) || version.path == o.changedLeaf
-		w.requireThat(w.copies[version].Durable || isNamed && mayFail, "%v is not saved, and these files have failed: %v", version, output.Failures)
+		w.requireThat(w.copies[version].hasKeptCopy() || isNamed && mayFail, "%v is not saved, and these files have failed: %v", version, output.Failures)
 	}
 }
 

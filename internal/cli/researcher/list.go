@@ -32,6 +32,7 @@ type entryJSON struct {
 	CopyOffline bool             `json:"copy_offline,omitempty"`
 	Missing     bool             `json:"missing,omitempty"`
 	Unstable    bool             `json:"unstable,omitempty"`
+	Unverified  bool             `json:"unverified,omitempty"`
 	Withdrawn   bool             `json:"withdrawn,omitempty"`
 	State       string           `json:"state"`
 	Mode        string           `json:"mode,omitempty"`
@@ -52,7 +53,7 @@ func toEntryJSON(entry client.Entry) entryJSON {
 		Path: entry.Path, PathHex: command.GetPathHex(entry.Path), Type: entry.Type, Size: entry.Size, Hash: entry.Hash,
 		Durable: entry.Durable, State: "current", Mtime: command.FormatTime(entry.ModificationTime), Region: entry.Region,
 		CopyLost: entry.CopyLost, CopyOffline: entry.CopyOffline, Missing: entry.Missing, Unstable: entry.Unstable, Withdrawn: entry.Withdrawn,
-		Archived: entry.Archived, OriginalDeleted: entry.ArchiveOnly, totalsJSON: toTotalsJSON(entry.Totals),
+		Unverified: entry.Unverified, Archived: entry.Archived, OriginalDeleted: entry.ArchiveOnly, totalsJSON: toTotalsJSON(entry.Totals),
 		ProtectedAt: command.FormatTime(entry.ProtectTime), RetainUntil: command.FormatTime(entry.RetainUntil), DeleteAfter: command.FormatTime(entry.DeleteAfter),
 	}
 	if entry.Superseded {
@@ -78,16 +79,16 @@ func formatLongEntry(entry client.Entry) string {
 	if !entry.ModificationTime.IsZero() {
 		mode, modificationTime = entry.Mode.String()[1:], entry.ModificationTime.Format("2006-01-02 15:04")
 	}
-	if entry.Durable && entry.CopyOffline {
+	if entry.CopyLost {
+		flags[0] = 'L'
+	} else if entry.Durable && entry.CopyOffline {
 		flags[0] = 'U'
-	} else if entry.Durable && entry.Unstable {
+	} else if entry.Unstable {
 		flags[0] = 'T'
 	} else if entry.Durable {
 		flags[0] = 'D'
 	} else if entry.Totals != nil && entry.Totals.DurableFileCount > 0 {
 		flags[0] = 'P'
-	} else if entry.CopyLost {
-		flags[0] = 'L'
 	} else if entry.Missing {
 		flags[0] = 'M'
 	} else if entry.Withdrawn {
@@ -327,6 +328,12 @@ func formatDurability(value entryJSON) string {
 	}
 	if value.CopyLost {
 		return "false: its copy is lost"
+	}
+	if value.Unstable {
+		return "false: its copy is unstable"
+	}
+	if value.Unverified {
+		return "false: the protect of its copy has not finished"
 	}
 	if value.Durable && value.CopyOffline {
 		return "true, but unreadable until more of its sites or stores return"

@@ -156,6 +156,6 @@ func (o *jobOwner) cancelSchedule(ctx context.Context, random *rand.Rand) error 
 // listCopies sets event.Files to the files that have a durable copy.
 func (o *jobOwner) listCopies(ctx context.Context, event *history.Event) error {
 	entries, err := o.listEntries(ctx, o.site, client.Target{Name: o.collection}, client.ListOptions{Versions: true, Linearizable: true})
-	event.Files = getHashesByPath(slices.DeleteFunc(entries, func(entry client.Entry) bool { return !entry.Durable }))
+	event.Files = getHashesByPath(slices.DeleteFunc(entries, func(entry client.Entry) bool { return !hasKeptCopy(entry) }))
 	return err
 }

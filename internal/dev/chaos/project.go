@@ -231,7 +231,7 @@ func (p *project) listCopies(ctx context.Context, site string) error {
 		entries, err := p.listEntries(ctx, site, p.getTarget("archive"), client.ListOptions{Linearizable: true})
 		event.Files = map[string]string{}
 		for _, entry := range entries {
-			if !entry.Durable {
+			if !hasKeptCopy(entry) {
 				entry.Hash = ""
 			}
 			event.Files[strings.TrimPrefix(entry.Path, p.collection+"/")] = entry.Hash
@@ -239,3 +239,6 @@ func (p *project) listCopies(ctx context.Context, site string) error {
 		return err
 	})
 }
+
+// hasKeptCopy includes a copy that a running or interrupted protect has yet to verify.
+func hasKeptCopy(entry client.Entry) bool { return entry.Durable || entry.Unverified }

@@ -87,7 +87,7 @@ func (p *publisher) listRestores(ctx context.Context, failureTime time.Duration)
 		return err
 	})
 	for _, entry := range entries {
-		if !entry.Durable {
+		if !hasKeptCopy(entry) {
 			continue
 		}
 		target := client.Target{Name: p.collection, Path: entry.Path}
@@ -117,7 +117,7 @@ func (p *publisher) findSnapshotIDs(ctx context.Context) (map[check.Version]uint
 		options := client.ListOptions{SnapshotID: snapshots[index].ID}
 		entries, err = p.listEntries(ctx, p.site, client.Target{Name: p.collection}, options)
 		for _, entry := range entries {
-			if entry.Durable {
+			if hasKeptCopy(entry) {
 				snapshotIDs[p.getVersion(entry)] = snapshots[index].ID
 			}
 		}

@@ -75,10 +75,11 @@ func (c *campaign) getDurableHash(ctx context.Context, site, file string) (strin
 		return "", err
 	}
 	var entry struct {
-		Hash    string `json:"hash"`
-		Durable bool   `json:"durable"`
+		Hash       string `json:"hash"`
+		Durable    bool   `json:"durable"`
+		Unverified bool   `json:"unverified"`
 	}
-	if err := json.Unmarshal(output, &entry); err != nil || !entry.Durable {
+	if err := json.Unmarshal(output, &entry); err != nil || !entry.Durable && !entry.Unverified {
 		return "", err
 	}
 	return entry.Hash, nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 
+	"github.com/fedstore/fedstore/internal/base/copystate"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/server/core/archived"
@@ -16,7 +17,7 @@ type Counts struct {
 	FileCount, TotalBytes            uint64
 	DurableFileCount, DurableBytes   uint64
 	ArchivedFileCount, ArchivedBytes uint64
-	HistoryBytes                     uint64
+	HistoryBytes, LostFileCount      uint64
 }
 
 // Add adds other to c.
@@ -24,7 +25,7 @@ func (c *Counts) Add(other Counts) {
 	c.FileCount, c.TotalBytes = c.FileCount+other.FileCount, c.TotalBytes+other.TotalBytes
 	c.DurableFileCount, c.DurableBytes = c.DurableFileCount+other.DurableFileCount, c.DurableBytes+other.DurableBytes
 	c.ArchivedFileCount, c.ArchivedBytes = c.ArchivedFileCount+other.ArchivedFileCount, c.ArchivedBytes+other.ArchivedBytes
-	c.HistoryBytes += other.HistoryBytes
+	c.HistoryBytes, c.LostFileCount = c.HistoryBytes+other.HistoryBytes, c.LostFileCount+other.LostFileCount
 }
 
 // rangeCount is the result of countRange.
@@ -38,6 +39,10 @@ type rangeCount struct {
 	// awaitsStage is set if the commit of a stage after lastStageID can make a file durable, without a write of its copy.
 	awaitsStage bool
 	lastStageID uint64
+	// pruneKey is that of the pass. hasPrunedCopy is set if only pruned snapshots have the copy of a file, whose state
+	// then changes with projects, holds and stages, without a write of that copy.
+	pruneKey      string
+	hasPrunedCopy bool
 }
 
 // isBefore takes a nil end as unbounded.
@@ -50,6 +55,9 @@ type rangeReader struct {
 	versions VersionCursor
 	copies   *contentstate.CopyCursor
 	losses   *contentstate.LossDetector
+	// references and lifetimes are nil without a pruneKey.
+	references *contentstate.ReferenceReader
+	lifetimes  LifetimeResolver
 	// hasCopy is the result of the last move of copies, if hasSoughtCopy is set.
 	hasSoughtCopy, hasCopy bool
 	// peekedFile holds the result of peekFile.
@@ -72,6 +80,9 @@ func (r *rangeReader) openCursors() error {
 		return errors.Join(err, copies.Close())
 	}
 	r.copies = copies
+	if r.pruneKey != "" {
+		r.references, r.lifetimes = contentstate.NewReferenceReader(r.durability, r.source.Collection.Id), r.source.OpenLifetimes()
+	}
 	return nil
 }
 
@@ -80,7 +91,11 @@ func (r *rangeReader) Close() error {
 	if r.copies == nil {
 		return nil
 	}
-	return errors.Join(r.versions.Close(), r.copies.Close())
+	err := errors.Join(r.versions.Close(), r.copies.Close())
+	if r.references != nil {
+		err = errors.Join(err, r.references.Close(), r.lifetimes.Close())
+	}
+	return err
 }
 
 // seekAnyPath returns a path in [start, end) that would be counted.
@@ -128,7 +143,7 @@ func (r *rangeReader) countRange(start, end []byte, maxReadCount int) (*rangeCou
 	if err := r.openCursors(); err != nil {
 		return nil, err
 	}
-	count := &rangeCount{start: start, end: bytes.Clone(start), readAt: r.readAt, lastStageID: r.state.LastStageId}
+	count := &rangeCount{start: start, end: bytes.Clone(start), readAt: r.readAt, lastStageID: r.state.LastStageId, pruneKey: r.pruneKey}
 	r.skipCopies(start)
 	var copyEnd []byte
 	for count.readCount < maxReadCount {
@@ -177,7 +192,7 @@ func (r *rangeReader) countVersion(count *rangeCount, path []byte) (err error) {
 func (r *rangeReader) countCopies(count *rangeCount, file *pb.FileVersion) error {
 	for ; r.hasCopy && isBefore(r.getCopyPath(), count.end); r.hasCopy = r.copies.Next() {
 		readCopy := r.copies.PeekCopyStatus
-		if r.losses != nil {
+		if r.losses != nil || r.references != nil {
 			readCopy = r.copies.GetCopy
 		}
 		durableCopy, err := readCopy()
@@ -186,19 +201,16 @@ func (r *rangeReader) countCopies(count *rangeCount, file *pb.FileVersion) error
 		}
 		count.readCount++
 		saved := durableCopy.File
-		isDurable := file != nil && bytes.Equal(saved.Path, file.Path) && bytes.Equal(saved.Hash, file.Hash)
-		if isDurable {
-			count.awaitsStage = count.awaitsStage || !contentstate.IsReferenced(r.state, durableCopy)
-			isDurable = contentstate.IsKept(r.state, durableCopy)
-		}
-		if isDurable && r.losses != nil {
-			isLost, err := r.losses.IsCopyLost(durableCopy)
-			if err != nil {
+		state := copystate.Absent
+		if file != nil && bytes.Equal(saved.Path, file.Path) && bytes.Equal(saved.Hash, file.Hash) {
+			if state, err = r.classifyCopy(count, durableCopy); err != nil {
 				return err
 			}
-			isDurable = !isLost
 		}
-		switch {
+		if state == copystate.Lost {
+			count.LostFileCount++
+		}
+		switch isDurable := state == copystate.Saved; {
 		case isDurable && durableCopy.IsArchived:
 			count.ArchivedFileCount, count.ArchivedBytes = count.ArchivedFileCount+1, count.ArchivedBytes+file.Size
 			fallthrough
@@ -209,4 +221,34 @@ func (r *rangeReader) countCopies(count *rangeCount, file *pb.FileVersion) error
 		}
 	}
 	return nil
+}
+
+// classifyCopy returns the state of the copy of the current version, and records in count what that depends on.
+func (r *rangeReader) classifyCopy(count *rangeCount, durableCopy *pb.DurableCopy) (_ copystate.State, err error) {
+	facts := copystate.Facts{
+		IsReferenced: contentstate.IsReferenced(r.state, durableCopy), IsUnverified: contentstate.IsUnverified(r.state, durableCopy),
+		IsUnstable: durableCopy.IsUnstable, DeleteAfterNanos: durableCopy.DeleteAfterNs,
+	}
+	count.awaitsStage = count.awaitsStage || !facts.IsReferenced || facts.IsUnverified
+	if snapshot, isSnapshot := r.versions.(SnapshotCursor); isSnapshot {
+		isMissing, isUnstable := snapshot.GetEntryState()
+		if isMissing {
+			return copystate.Absent, nil
+		}
+		facts.IsUnstable = facts.IsUnstable || isUnstable
+	}
+	if r.references != nil && facts.DeleteAfterNanos == 0 {
+		lifetime, err := r.references.GetLifetime(durableCopy)
+		if err == nil {
+			facts.DeleteAfterNanos, err = r.lifetimes.GetDeletionTime(durableCopy, lifetime)
+		}
+		if err != nil {
+			return copystate.Absent, err
+		}
+		count.hasPrunedCopy = count.hasPrunedCopy || lifetime.HasEnd()
+	}
+	if r.losses != nil {
+		facts.IsLost, err = r.losses.IsCopyLost(durableCopy)
+	}
+	return copystate.Classify(facts), err
 }

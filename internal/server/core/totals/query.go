@@ -38,6 +38,17 @@ type VersionCursor interface {
 	Close() error
 }
 
+// SnapshotCursor is a VersionCursor whose entries can be missing or unstable, whatever their copies are.
+type SnapshotCursor interface {
+	GetEntryState() (isMissing, isUnstable bool)
+}
+
+// LifetimeResolver completes the lifetime of a copy with the items of projects.
+type LifetimeResolver interface {
+	GetDeletionTime(*pb.DurableCopy, contentstate.CopyLifetime) (int64, error)
+	Close() error
+}
+
 // Source is a tree of file versions of one collection.
 type Source struct {
 	Collection *pb.Collection
@@ -47,6 +58,8 @@ type Source struct {
 	IsCurrentTree bool
 	// OpenVersions is called concurrently.
 	OpenVersions func(shard, durability kv.Reader) (VersionCursor, error)
+	// OpenLifetimes is nil for a project, whose versions no prune releases. It is called concurrently.
+	OpenLifetimes func() LifetimeResolver
 }
 
 // pass reads one state of both groups.
@@ -57,6 +70,8 @@ type pass struct {
 	shard, durability *consensus.View
 	readAt            positions
 	state             *pb.SnapshotState
+	// pruneKey is empty if no prune can have released a copy of the source.
+	pruneKey string
 	// lossTable is nil if no copy is lost.
 	lossTable *keyspace.SiteTable
 	// countedChunkCount includes the partial chunks.
@@ -88,6 +103,9 @@ func (c *Cache) beginPass(replica *consensus.Node, source *Source) (*pass, error
 	table, err := keyspace.LoadSiteTable(p.durability)
 	if err == nil {
 		p.state, err = contentstate.GetSnapshotState(p.durability, source.Collection.Id)
+	}
+	if err == nil && source.OpenLifetimes != nil {
+		p.pruneKey, err = contentstate.GetPruneKey(p.durability, source.Collection.Id)
 	}
 	if err != nil {
 		p.Close()

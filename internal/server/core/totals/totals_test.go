@@ -158,7 +158,7 @@ func TestDividedRangesCoverEachPathOnce(t *testing.T) {
 
 	paths, expectedCounts, passCount := [][]byte{nil}, []Counts{expected}, 1
 	for i := range pathCount {
-		paths, expectedCounts = append(paths, []byte(getPath(i))), append(expectedCounts, Counts{1, 1, 1, 1, 0, 0, 0})
+		paths, expectedCounts = append(paths, []byte(getPath(i))), append(expectedCounts, Counts{1, 1, 1, 1, 0, 0, 0, 0})
 	}
 	actualCounts, err := (*Cache)(nil).CountPaths(t.Context(), f.replica, f.source, paths, func() error { passCount++; return nil })
 	require.NoError(t, err)

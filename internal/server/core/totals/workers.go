@@ -68,7 +68,8 @@ func (r *rangeReader) countChunk(paths pathRange) (count *rangeCount, isCached b
 	}
 	count, maxReadCount := current.count, chunkReadCount
 	if isWhole && count != nil {
-		if count.readAt.includes(current.lastWrite) && (!count.awaitsStage || count.lastStageID == r.state.LastStageId) {
+		if count.readAt.includes(current.lastWrite) && (!count.awaitsStage || count.lastStageID == r.state.LastStageId) &&
+			count.pruneKey == r.pruneKey && !count.hasPrunedCopy {
 			return count, true, nil
 		}
 		if count.readCount < maxChunkReadCount {

@@ -157,9 +157,11 @@ func (t *Transaction) saveTombstone(deleted *pb.DurableCopy) error {
 type baseOrder struct {
 	atNanos        int64
 	includesPinned bool
+	// includesOutliving admits the copies that outlive their snapshots.
+	includesOutliving bool
 }
 
-var currentOrder = baseOrder{atNanos: math.MaxInt64, includesPinned: true}
+var currentOrder = baseOrder{atNanos: math.MaxInt64, includesPinned: true, includesOutliving: true}
 
 // findPin returns the last pin of durableCopy that the order includes, or nil.
 func (o baseOrder) findPin(durableCopy *pb.DurableCopy) *pb.CopyPin {
@@ -186,18 +188,41 @@ func getPinnedFile(durableCopy *pb.DurableCopy, pin *pb.CopyPin) *pb.FileVersion
 	return file
 }
 
-// includesCopy admits a copy that a project's item has kept only without a time, which selects a tree of that time.
-func (o baseOrder) includesCopy(durableCopy *pb.DurableCopy) bool {
-	return isInBase(durableCopy) || o.includesPinned && durableCopy.IsPinned || o == currentOrder && durableCopy.HadProjectItem
+// selectCopies removes those of the copies of path that r.order does not include. A copy that a project's item, a hold or
+// a release has kept beyond its last snapshot is in no other tree.
+func (r *BaseReader) selectCopies(path []byte, copies []*pb.DurableCopy) (_ []*pb.DurableCopy, err error) {
+	var recordedHashes map[string]bool
+	copies = slices.DeleteFunc(copies, func(durableCopy *pb.DurableCopy) bool {
+		switch o := r.order; {
+		case isInBase(durableCopy), o.includesPinned && durableCopy.IsPinned, o.includesOutliving && durableCopy.HadProjectItem:
+			return false
+		case !o.includesOutliving || durableCopy.SweepIndex != 0 || !IsReferenced(r.tree.State, durableCopy):
+			return true
+		case recordedHashes == nil:
+			recordedHashes, err = r.tree.listRecordedHashes(path)
+		}
+		return recordedHashes[string(durableCopy.File.Hash)]
+	})
+	return copies, err
+}
+
+// listRecordedHashes returns the versions that the committed entries of path need.
+func (r *TreeReader) listRecordedHashes(path []byte) (map[string]bool, error) {
+	hashes := map[string]bool{}
+	return hashes, r.entries.scanPath(path, func(key, value []byte) error {
+		recorded := &pb.FileVersion{Path: path}
+		needsCopy, err := TreeEntry(value).Decode(recorded)
+		if needsCopy && isStageCommitted(r.State, keyspace.DecodeFinalNumber(key)) {
+			hashes[string(recorded.Hash)] = true
+		}
+		return err
+	})
 }
 
 // selectLatest returns the copy that was saved last by atNanos, and that time, or nil and math.MinInt64.
 func (o baseOrder) selectLatest(copies []*pb.DurableCopy) (latest *pb.DurableCopy, latestNanos int64) {
 	latestNanos = math.MinInt64
 	for _, durableCopy := range copies {
-		if !o.includesCopy(durableCopy) {
-			continue
-		}
 		savedNanos := GetProtectTime(durableCopy, o.atNanos)
 		for _, pin := range durableCopy.Pins {
 			if o.includesPinned && pin.TimeNs <= o.atNanos && pin.Kind == pb.PinKind_PIN_KIND_CURRENT {
@@ -242,7 +267,7 @@ func NewBaseReader(
 		return listVersion2Releases(reader, tree.collectionID, tree.State)
 	})
 	if snapshot == nil {
-		r.order = baseOrder{atNanos: atNanos, includesPinned: true}
+		r.order = baseOrder{atNanos: atNanos, includesPinned: true, includesOutliving: atNanos == math.MaxInt64}
 	}
 	// In this order, a copy that is deleted meanwhile is in at least one of the cursors.
 	if r.copies, err = newPathCursor(reader, keyspace.PrefixCopy, tree.collectionID, keyspace.HashSize); err != nil {
@@ -253,6 +278,10 @@ func NewBaseReader(
 	}
 	return r, nil
 }
+
+// IncludeOutlivingCopies admits the copies that outlive their snapshots also as of a time. They are parts of pruned
+// snapshots, so the result is no tree that the collection had then. It requires a reader without a snapshot.
+func (r *BaseReader) IncludeOutlivingCopies() { r.order.includesOutliving = true }
 
 // Close returns the error, if any, that ended an iteration. r may be nil.
 func (r *BaseReader) Close() error {
@@ -335,7 +364,10 @@ func (r *BaseReader) findLatest(path []byte) (latest baseVersion, _ error) {
 			return latest, err
 		}
 	}
-	latest.record, latest.savedNanos = r.order.selectLatest(append(copies, tombstones...))
+	if copies, err = r.selectCopies(path, append(copies, tombstones...)); err != nil {
+		return latest, err
+	}
+	latest.record, latest.savedNanos = r.order.selectLatest(copies)
 	if latest.record != nil {
 		latest.file, latest.isTombstone = r.order.getFile(latest.record), slices.Contains(tombstones, latest.record)
 	}

@@ -19,6 +19,8 @@ type CopyLifetime struct {
 	ProtectedNanos int64
 	// DeleteAfterNanos is set if the copy is released, or if each of its references has an end.
 	DeleteAfterNanos int64
+	// UnmarkedEndNanos is set instead if, besides those references, only has_project_item keeps the copy.
+	UnmarkedEndNanos int64
 }
 
 // stageRange holds the stages, from start up to but without end, whose trees have one entry.
@@ -56,7 +58,9 @@ func (r *ReferenceReader) Close() error {
 
 // GetLifetime agrees with what a Sweeper will do, unless another command intervenes.
 func (r *ReferenceReader) GetLifetime(durableCopy *pb.DurableCopy) (CopyLifetime, error) {
-	lifetime := CopyLifetime{IsReferenced(nil, durableCopy), durableCopy.ProtectedNs, durableCopy.DeleteAfterNs}
+	lifetime := CopyLifetime{
+		IsReferenced: IsReferenced(nil, durableCopy), ProtectedNanos: durableCopy.ProtectedNs, DeleteAfterNanos: durableCopy.DeleteAfterNs,
+	}
 	if isInBase(durableCopy) || durableCopy.StageId == 0 && !durableCopy.WasInSnapshot {
 		return lifetime, nil
 	}
@@ -78,15 +82,48 @@ func (r *ReferenceReader) GetLifetime(durableCopy *pb.DurableCopy) (CopyLifetime
 		}
 		endNanos = max(endNanos, summary.deleteAfterNanos)
 	}
-	if !IsKept(r.state, durableCopy) || durableCopy.IsPinned || durableCopy.HasProjectItem || endNanos == math.MaxInt64 {
+	if !IsKept(r.state, durableCopy) || durableCopy.IsPinned || endNanos == math.MaxInt64 {
 		return lifetime, nil
 	}
 	projectName, err := FindHold(r.reader, file.CollectionId, file.Path, file.Hash)
-	if projectName == "" {
-		// endNanos is 0 if the copy's snapshots are deleted, and it awaits the sweep.
-		lifetime.DeleteAfterNanos = max(endNanos, durableCopy.ProtectedNs)
+	// endNanos is 0 if the copy's snapshots are deleted, and it awaits the sweep.
+	switch endNanos = max(endNanos, durableCopy.ProtectedNs); {
+	case projectName != "":
+	case durableCopy.HasProjectItem:
+		lifetime.UnmarkedEndNanos = endNanos
+	default:
+		lifetime.DeleteAfterNanos = endNanos
 	}
 	return lifetime, err
+}
+
+// HasEnd reports whether only a project's item can keep the copy from its deletion.
+func (l CopyLifetime) HasEnd() bool { return l.DeleteAfterNanos != 0 || l.UnmarkedEndNanos != 0 }
+
+// IsUnverified is the function IsUnverified with the collection's state.
+func (r *ReferenceReader) IsUnverified(durableCopy *pb.DurableCopy) (_ bool, err error) {
+	if durableCopy.UnverifiedIndex != 0 {
+		err = r.loadState()
+	}
+	return IsUnverified(r.state, durableCopy), err
+}
+
+// GetPruneKey identifies the set of a collection's pruned and deleted snapshots. It is empty if there are none, and a
+// copy then has an end only after an unprotect.
+func GetPruneKey(reader kv.Reader, collectionID uint64) (string, error) {
+	snapshots, err := ListSnapshots(reader, collectionID)
+	var gaps []byte
+	previousID := uint64(0)
+	for _, snapshot := range snapshots {
+		if snapshot.DeleteAfterNs != 0 {
+			continue // The last snapshot is never pruned, so another ends the gap.
+		}
+		if snapshot.Id != previousID+1 {
+			gaps = keyspace.AppendNumbers(gaps, previousID, snapshot.Id)
+		}
+		previousID = snapshot.Id
+	}
+	return string(gaps), err
 }
 
 // GetRetainUntil is the function GetRetainUntil with the collection's state.

@@ -83,8 +83,8 @@ func (c *CopyCursor) GetCopy() (*pb.DurableCopy, error) {
 	return DecodeCopy(bytes.Clone(c.iterator.Key()), c.iterator.Value())
 }
 
-// PeekCopyStatus decodes only the path, hash, size and IsArchived of the current copy, and what IsKept reads. It takes a
-// fraction of the time of GetCopy. Its result is valid until the cursor moves.
+// PeekCopyStatus decodes only the path, hash, size, IsArchived and IsUnstable of the current copy, and what IsSaved reads.
+// It takes a fraction of the time of GetCopy. Its result is valid until the cursor moves.
 func (c *CopyCursor) PeekCopyStatus() (*pb.DurableCopy, error) {
 	durableCopy, file := &c.peekedCopy, &c.peekedFile
 	*file, *durableCopy = pb.FileVersion{}, pb.DurableCopy{File: file}
@@ -108,8 +108,12 @@ func (c *CopyCursor) PeekCopyStatus() (*pb.DurableCopy, error) {
 			durableCopy.StageId = value
 		case 53:
 			durableCopy.WasInSnapshot = value != 0
+		case 58:
+			durableCopy.UnverifiedIndex = value
 		case 300:
 			durableCopy.IsArchived = value != 0
+		case 320:
+			durableCopy.IsUnstable = value != 0
 		}
 	})
 	if !isValid || !isFileValid {

@@ -14,6 +14,11 @@ func IsSaved(state *pb.SnapshotState, durableCopy *pb.DurableCopy) bool {
 		durableCopy.StageId >= durableCopy.UnverifiedIndex && isStageCommitted(state, durableCopy.StageId))
 }
 
+// IsUnverified reports whether durableCopy is kept, but is not saved.
+func IsUnverified(state *pb.SnapshotState, durableCopy *pb.DurableCopy) bool {
+	return IsKept(state, durableCopy) && !IsSaved(state, durableCopy)
+}
+
 // verifyCopies applies a command with VerifiesCopies, whose files belong to the collection that has state.
 func (t *Transaction) verifyCopies(state *pb.SnapshotState, command *pb.UpdateCopiesCommand) error {
 	judge, err := NewReuseJudge(t.Tx, t.Table, command.Files[0].CollectionId)

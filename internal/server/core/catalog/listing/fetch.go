@@ -34,7 +34,7 @@ func resolveFetch(ctx context.Context, r *view.Request, message *pb.ResolveFetch
 func sendFetchPages(ctx context.Context, r *view.Request, message *pb.ResolveFetchRequest, send func(*pb.FetchPage) error) error {
 	listQuery := &Query{Path: message.Path, StartAfter: message.StartAfter, Recursive: true, includeExtents: true, AtNanos: message.AtNs}
 	listQuery.IncludeParents, listQuery.selectedPaths = message.IncludeParentDirectories, message.SelectedPaths
-	listQuery.Version, listQuery.SnapshotID = message.Version, message.SnapshotId
+	listQuery.Version, listQuery.SnapshotID, listQuery.includesCopyState = message.Version, message.SnapshotId, message.IncludesCopyState
 	isAudited, lowestKeyID := false, uint64(math.MaxUint64)
 	return ScanPages(ctx, r, message.Name, &pb.Consistency{Linearizable: true}, listQuery, func(resolved *view.Resolution, _ []raftgroup.ID, result *Page) error {
 		if message.RequiresRegularFile && len(result.Entries) > 0 && !isRegularFileAt(result.Entries[0], message.Path) {

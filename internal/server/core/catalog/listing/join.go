@@ -133,7 +133,7 @@ func openJoin(core *view.Core, resolved *view.Resolution, collection *pb.Collect
 }
 
 func (j *joinCursor) Close() error {
-	err := errors.Join(j.copies.cursor.Close(), j.references.Close(), j.pins.Close(), j.lifetimes.finder.Close())
+	err := errors.Join(j.copies.cursor.Close(), j.references.Close(), j.pins.Close(), j.lifetimes.Close())
 	if j.snapshot != nil {
 		err = errors.Join(err, j.snapshot.Close())
 	}
@@ -229,7 +229,7 @@ func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err erro
 	return entries, nil
 }
 
-// appendEntry adds the health of durableCopy to newEntry, except for a fetch, which tries whatever is left.
+// appendEntry adds the state of durableCopy to newEntry, except for a fetch, which tries whatever is left.
 func (j *joinCursor) appendEntry(entries []*pb.Entry, file *pb.FileVersion, currentHash []byte, durableCopy *pb.DurableCopy) ([]*pb.Entry, error) {
 	entry := newEntry(file, currentHash, durableCopy, j.query.includeExtents)
 	entries = append(entries, entry)
@@ -242,11 +242,11 @@ func (j *joinCursor) appendEntry(entries []*pb.Entry, file *pb.FileVersion, curr
 	if j.query.includeExtents {
 		state, err := j.getSnapshotState()
 		entry.IsUnverified = err == nil && !contentstate.IsReferenced(state, durableCopy)
-		return entries, err
+		if err != nil || !j.query.includesCopyState {
+			return entries, err
+		}
 	}
-	return entries, errors.Join(checkReference(entry, durableCopy, j.references),
-		j.lifetimes.clearDeletionTime(entry, durableCopy),
-		view.SetCopyHealth(entry, durableCopy, j.getLossDetector),
+	return entries, errors.Join(describeCopy(entry, durableCopy, j.references, &j.lifetimes, j.getLossDetector),
 		setBlobRegion(entry, durableCopy, j.manifests, j.hasSeveralRegions))
 }
 
@@ -282,16 +282,4 @@ func newEntry(file *pb.FileVersion, currentHash []byte, durableCopy *pb.DurableC
 		entry.Blob = unloadedBlob
 	}
 	return entry
-}
-
-// checkReference clears entry.Durable if durableCopy is only left over from an unfinished protect, and
-// sets the times that depend on its snapshots.
-func checkReference(entry *pb.Entry, durableCopy *pb.DurableCopy, references *contentstate.ReferenceReader) error {
-	lifetime, err := references.GetLifetime(durableCopy)
-	if err == nil {
-		entry.RetainUntilNs, err = references.GetRetainUntil(durableCopy)
-	}
-	entry.Durable = entry.Durable && lifetime.IsReferenced
-	entry.ProtectedNs, entry.DeleteAfterNs = lifetime.ProtectedNanos, lifetime.DeleteAfterNanos
-	return err
 }

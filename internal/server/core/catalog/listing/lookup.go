@@ -129,12 +129,11 @@ func findEntry(core *view.Core, resolved *view.Resolution, path []byte) (*pb.Ent
 				manifests := core.Replica.GetCachedReader(raftgroup.Durability)
 				references := contentstate.NewReferenceReader(manifests, collection.Id)
 				lifetimes := pinnedLifetimes{server: core, collection: collection}
-				err = errors.Join(view.SetCopyHealth(entry, durableCopy, core.NewLossDetector),
+				err = errors.Join(describeCopy(entry, durableCopy, references, &lifetimes, core.NewLossDetector),
 					setBlobRegion(entry, durableCopy, manifests, func() (bool, error) {
 						return contentstate.HasSeveralRegions(manifests, collection.Id)
 					}),
-					checkReference(entry, durableCopy, references), references.Close(), lifetimes.clearDeletionTime(entry, durableCopy))
-				err = errors.Join(err, lifetimes.finder.Close())
+					references.Close(), lifetimes.Close())
 			}
 			return entry, err
 		}

@@ -34,6 +34,8 @@ type Query struct {
 	// IncludeVersions adds a collection's durable copies of changed and deleted files.
 	IncludeVersions bool
 	includeExtents  bool
+	// includesCopyState is pb.ResolveFetchRequest.includes_copy_state.
+	includesCopyState bool
 	// IncludeParents adds the entries of type PARENT_DIRECTORY to a recursive query.
 	IncludeParents bool
 	// KeepsEmptiedParents leaves that type to a snapshot's parent directories that have no entry beneath them.
@@ -43,6 +45,8 @@ type Query struct {
 	// AtNanos and SnapshotID are those of pb.ResolveFetchRequest. A page needs SnapshotID if either is set.
 	AtNanos    int64
 	SnapshotID *uint64
+	// isSelectedByTime is set if PinSnapshot has derived SnapshotID from AtNanos.
+	isSelectedByTime bool
 	// selectedPaths is pb.ResolveFetchRequest.selected_paths.
 	selectedPaths [][]byte
 	// prefilter and baselineID are those of pb.ListRequest.

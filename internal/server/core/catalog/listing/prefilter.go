@@ -5,6 +5,7 @@ import (
 	"slices"
 	"unicode/utf8"
 
+	"github.com/fedstore/fedstore/internal/base/copystate"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
@@ -45,7 +46,7 @@ func (f *prefilter) omitsEntries(versions []*pb.Entry) bool {
 	return f != nil && !slices.ContainsFunc(versions, func(entry *pb.Entry) bool {
 		file := entry.File
 		return file.Size >= f.MinSize && (len(f.Hash) == 0 || bytes.Equal(file.Hash, f.Hash)) &&
-			(f.MinMtimeNs == nil || file.MtimeNs >= *f.MinMtimeNs) && (!f.OmitsDurable || !entry.Durable)
+			(f.MinMtimeNs == nil || file.MtimeNs >= *f.MinMtimeNs) && (!f.OmitsDurable || copystate.ClassifyEntry(entry) != copystate.Saved)
 	})
 }
 

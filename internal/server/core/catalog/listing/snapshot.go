@@ -31,6 +31,7 @@ func PinSnapshot(core *view.Core, resolved *view.Resolution, q *Query) error {
 	if q.IncludeVersions {
 		return errcode.New(errcode.Invalid, "a listing has either all versions or one snapshot")
 	}
+	q.isSelectedByTime = q.isSelectedByTime || q.SnapshotID == nil
 	if q.SnapshotID = cmp.Or(q.SnapshotID, q.Version.SnapshotId); q.SnapshotID == nil {
 		id, err := contentstate.FindSnapshotAt(core.Replica.GetReader(raftgroup.Durability), resolved.Collection.Id, q.AtNanos)
 		if err != nil {
@@ -75,7 +76,7 @@ func describeLastCopy(core *view.Core, resolved *view.Resolution, path []byte) (
 		return "", err
 	}
 	return "it has durable copies outside snapshots: list them with ls --versions, and restore them with " +
-		"fetch --snapshot 0 or fetch --at", nil
+		"fetch --snapshot 0, and --at for an earlier version", nil
 }
 
 // SnapshotCursor reads the tree of one snapshot. It implements VersionCursor.
@@ -120,6 +121,9 @@ func NewSnapshotCursor(reader kv.Reader, collection *pb.Collection, q *Query) (*
 	}
 	if err != nil {
 		return nil, errors.Join(err, tree.Close())
+	}
+	if c.snapshot == nil && !q.isSelectedByTime {
+		c.base.IncludeOutlivingCopies()
 	}
 	return c, nil
 }
@@ -189,6 +193,11 @@ func (c *SnapshotCursor) readPath(path []byte) (*pb.FileVersion, error) {
 
 func (c *SnapshotCursor) IsParent() bool { return view.IsParent(c.file) }
 
+// GetEntryState implements totals.SnapshotCursor.
+func (c *SnapshotCursor) GetEntryState() (isMissing, isUnstable bool) {
+	return c.isMissing, c.isUnstable
+}
+
 func (c *SnapshotCursor) GetFile() (*pb.FileVersion, error) { return c.file, nil }
 
 // appendSnapshotEntry is appendEntries for a snapshot.
@@ -208,7 +217,9 @@ func (j *joinCursor) appendSnapshotEntry(entries []*pb.Entry, currentHash []byte
 		return nil, err
 	}
 	entry := entries[len(entries)-1]
-	entry.IsFromBase, entry.IsUnstable = c.isFromBase, c.isUnstable && durableCopy != nil
+	if entry.IsFromBase = c.isFromBase; !c.isFromBase {
+		entry.IsUnstable = c.isUnstable && durableCopy != nil
+	}
 	if c.isMissing {
 		entry.Failure = view.NewRefusal(errcode.Corrupt, "snapshot %d is incomplete: this entry could not be saved", c.snapshot.Id)
 	} else if durableCopy == nil && !c.isEmptied {

@@ -60,6 +60,7 @@ func sendTotals(ctx context.Context, r *view.Request, message *pb.TotalsRequest,
 		page.Totals = append(page.Totals, &pb.Totals{
 			FileCount: counts.FileCount, TotalBytes: counts.TotalBytes, DurableFileCount: counts.DurableFileCount,
 			DurableBytes: counts.DurableBytes, ArchivedFileCount: counts.ArchivedFileCount, ArchivedBytes: counts.ArchivedBytes,
+			LostFileCount: counts.LostFileCount,
 		})
 	}
 	if message.IncludesStoredBytes && resolved.Collection.GetOwner() == resolved.User && !query.SelectsSnapshot() {
@@ -105,6 +106,9 @@ func (c *totalCounter) countPaths(ctx context.Context, paths [][]byte) ([]totals
 
 func (c *totalCounter) newSource(collection *pb.Collection) *totals.Source {
 	source := &totals.Source{Collection: collection}
+	if c.resolved.Project == nil {
+		source.OpenLifetimes = func() totals.LifetimeResolver { return &pinnedLifetimes{server: c.Core, collection: collection} }
+	}
 	switch project := c.resolved.Project; {
 	case project != nil:
 		if len(c.resolved.Withholding.Paths) == 0 {

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fedstore/fedstore/internal/base/copystate"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
@@ -174,9 +175,9 @@ func inspectVersion(
 			if entry.IsWithheld {
 				withheldCount++
 				progress.Failures = append(progress.Failures, &pb.FileFailure{Path: entry.Path, Failure: entry.Failure})
-			} else if hasContent && !entry.Durable && !entry.IsWithdrawn && !message.AllowUnprotected {
+			} else if state := copystate.ClassifyEntry(entry); hasContent && state != copystate.Saved && !entry.IsWithdrawn && !message.AllowUnprotected {
 				unprotectedCount++
-				failure := view.NewRefusal(errcode.Denied, "this version has no durable copy")
+				failure := view.NewRefusal(errcode.Denied, "%s", state.Explain())
 				progress.Failures = append(progress.Failures, &pb.FileFailure{Path: entry.Path, Failure: failure})
 			}
 		}
