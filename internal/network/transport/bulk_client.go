@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,8 +58,12 @@ func (d *Dialer) DoBulk(
 	if err != nil {
 		return nil, err
 	}
-	stream := &streamedBody{source: body}
-	if _, isInMemory := body.(*bytes.Reader); body != nil && !isInMemory {
+	stream := &streamedBody{source: body, expectedSize: bodySize}
+	if content, isInMemory := body.(*bytes.Reader); isInMemory {
+		if err := checkBodySize(bodySize, int64(content.Len())); err != nil {
+			return nil, err
+		}
+	} else if body != nil {
 		body = stream
 	}
 	request, err := http.NewRequest(method, "http://fedstore"+path, body) //nolint:noctx // Set below.
@@ -155,12 +160,24 @@ func (c uploadConnection) ReadFrom(source io.Reader) (int64, error) { return cop
 
 // streamedBody records the error of a request body, to distinguish it from a network error.
 type streamedBody struct {
-	source io.Reader
-	err    atomic.Pointer[error]
+	source                 io.Reader
+	expectedSize, readSize int64
+	err                    atomic.Pointer[error]
+}
+
+// checkBodySize precedes the same check of net/http, which closes the connection and may report only that.
+func checkBodySize(expectedSize, actualSize int64) error {
+	if expectedSize < 0 || actualSize == expectedSize {
+		return nil
+	}
+	return errcode.New(errcode.Invalid, "bulk request has ContentLength=%d with Body length %d", expectedSize, actualSize)
 }
 
 func (b *streamedBody) Read(p []byte) (int, error) {
 	n, err := b.source.Read(p)
+	if b.readSize += int64(n); errors.Is(err, io.EOF) {
+		err = cmp.Or(checkBodySize(b.expectedSize, b.readSize), err)
+	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		b.err.Store(new(err))
 	}

@@ -225,6 +225,11 @@ func TestBulkErrors(t *testing.T) {
 		require.ErrorContains(t, err, "ContentLength=10 with Body length 5")
 		_, err = dialer.DoBulk(t.Context(), target, "POST", "/echo", bytes.NewReader(make([]byte, 11)), 10)
 		require.ErrorContains(t, err, "ContentLength=10 with Body length 11")
+		for _, body := range []io.Reader{bytes.NewReader(make([]byte, 5)), bytes.NewBuffer(make([]byte, 5))} {
+			_, err = dialer.DoBulk(t.Context(), target, "POST", "/echo", body, 10)
+			require.ErrorContains(t, err, "ContentLength=10 with Body length 5")
+			require.Equal(t, errcode.Invalid, errcode.Get(err), "%T is not a failure of the network", body)
+		}
 		_, err = dialer.DoBulk(t.Context(), target, "GET", "/absent", nil, 0)
 		require.ErrorContains(t, err, "404")
 		_, err = dialer.DoBulk(t.Context(), target, "GET", "/a b", nil, 0)
