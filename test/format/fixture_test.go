@@ -60,6 +60,9 @@ func TestFixturesKeepEveryKindOfState(t *testing.T) {
 			if f.expected.TagManifest != "" {
 				t.Run("tag", f.checkTaggedProject)
 			}
+			if f.expected.Version4 != nil {
+				t.Run("archive, schedule, group, guest and quota", f.checkVersion4State)
+			}
 			t.Run("hold", f.checkHold)
 			t.Run("S3", f.checkS3)
 			t.Run("repaired stripe and reshared key", f.checkRepairedStripe)
@@ -275,8 +278,8 @@ func (f *fixture) checkRepairedStripe(t *testing.T) {
 	// Version 4 pads each of these small files to whole sectors, and adds one of parity.
 	const sectorSize = 4096
 	for _, expected := range f.expected.Stripes {
-		for i, fragment := range expected.Fragments {
-			expected.Fragments[i].Size = ((fragment.Size+sectorSize-1)/sectorSize + 1) * sectorSize
+		for i := 0; i < len(expected.Fragments) && f.expected.Version4 == nil; i++ {
+			expected.Fragments[i].Size = ((expected.Fragments[i].Size+sectorSize-1)/sectorSize + 1) * sectorSize
 		}
 	}
 	simtest.WaitUntil(t, func() error {

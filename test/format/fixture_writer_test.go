@@ -49,6 +49,8 @@ type observations struct {
 	S3               s3Client
 	// TagManifest is empty in a fixture without the project of createTaggedProject.
 	TagManifest string
+	// Version4 is nil in a fixture of an earlier federation version.
+	Version4 *version4Observations
 }
 
 type listedFile struct {
@@ -193,6 +195,7 @@ func TestCreateFixture(t *testing.T) {
 	replaceSite(t, federation)
 
 	observed.TagManifest = createTaggedProject(t, federation)
+	observed.Version4 = createVersion4State(t, federation)
 	federation.RunAsUser(t, ownerSite, "project", "create", "expiring")
 	federation.RunAsUser(t, ownerSite, "project", "add", "expiring", "cited:")
 	// This grant is in force when the federation stops, so a later binary must expire it.

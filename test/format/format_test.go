@@ -6,8 +6,8 @@
 // than the first release. One core and one agent got SIGTERM, except in a "killed" fixture; all other
 // nodes got SIGKILL. Never replace an archive. To add them after a release:
 //
-//	go test ./test/format -run TestCreateFixture -create-fixture fixture-v3.tar.gz -writer-binary PATH
-//	go test ./test/format -run TestCreateFixture -create-fixture fixture-v3-killed.tar.gz -writer-binary PATH -kill-all-nodes
+//	go test ./test/format -run TestCreateFixture -create-fixture fixture-v4.tar.gz -writer-binary PATH
+//	go test ./test/format -run TestCreateFixture -create-fixture fixture-v4-killed.tar.gz -writer-binary PATH -kill-all-nodes
 //
 // Each testdata/log-vN.zst holds the Raft logs of a federation of version N, and log-vN.digests what
 // they produce when applied. A change to Apply that is not tied to a later version alters a digest.

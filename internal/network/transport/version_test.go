@@ -15,7 +15,7 @@ import (
 func TestDeclaredVersionsEndWithTheUndeclaredProtocols(t *testing.T) {
 	declared := declareVersions("h2", "http/1.1")
 	require.Equal(t, []string{
-		"h2;fedstore=4", "http/1.1;fedstore=4", "h2;fedstore=3", "http/1.1;fedstore=3",
+		"h2;fedstore=5", "http/1.1;fedstore=5", "h2;fedstore=4", "http/1.1;fedstore=4", "h2;fedstore=3", "http/1.1;fedstore=3",
 		"h2;fedstore=2", "http/1.1;fedstore=2", "h2", "http/1.1",
 	}, declared)
 	for i, expectedVersion := range []uint32{4, 4, 3, 3, 2, 2, 1, 1} {
