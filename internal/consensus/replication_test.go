@@ -89,6 +89,23 @@ func TestLaggingAndEmptyReplicasCatchUpFromSnapshots(t *testing.T) {
 	c.waitForMembers([]string{"site01", "site02", "site03", "site04", "site05"}, nil)
 }
 
+// Without a majority, no leader can remove the erased replica from the voters.
+func TestStatusNamesAVoterThatRestartedEmpty(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3)
+	c.waitForMembers([]string{"site01", "site02", "site03"}, nil)
+	require.Empty(t, c.sites[0].node.GetStatus(indexGroup).ErasedVoters)
+	c.stopSite(1)
+	c.stopSite(2)
+	for _, directory := range c.sites[2].config.Directories {
+		emptyDirectory(t, directory)
+	}
+	c.startSite(2)
+	require.Eventually(t, func() bool {
+		return slices.Equal(c.sites[0].node.GetStatus(indexGroup).ErasedVoters, []string{"site03"})
+	}, time.Minute, 10*time.Millisecond)
+}
+
 func TestAllSitesRestartAfterLosingTheDiskInUse(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 3)

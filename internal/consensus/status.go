@@ -23,6 +23,8 @@ type GroupStatus struct {
 	Leader string
 	// Voters has the incoming voters during a change. Learners then includes the outgoing ones.
 	Voters, Learners []string
+	// ErasedVoters are the Voters whose core has since started with an empty disk, and so cannot vote.
+	ErasedVoters []string
 	// IsVoting states that this node, under its current Raft ID, is a voter, and that IsChanging is false.
 	IsVoting bool
 	// IsChanging states that a change of voters is in progress, which needs both majorities.
@@ -43,8 +45,12 @@ type PeerStatus struct {
 	// RelaySite is the site through whose core this one sends to the peer, or empty.
 	RelaySite string
 	RoundTrip time.Duration
-	// MirrorCount is the number of disks that held the core's log and state when it was last heard.
+	// MirrorCount is the number of disks that held the core's log and state when it was last heard, or 0 if all hung.
 	MirrorCount int
+	// StallDuration is for how long MirrorCount has been 0.
+	StallDuration time.Duration
+	// RaftID identifies the replica that was last heard.
+	RaftID uint64
 }
 
 // View is the state of one group at one index.
@@ -147,10 +153,25 @@ func (n *Node) GetStatus(group raftgroup.ID) GroupStatus {
 		Term: status.Term, CommitIndex: max(status.CommitIndex, appliedIndex), AppliedIndex: appliedIndex,
 	}
 	result.IsVoting = !result.IsChanging && slices.Contains(membership.GetVoterSet().GetVoters(), n.store.RaftID)
+	result.ErasedVoters = n.getSiteNames(slices.DeleteFunc(slices.Clone(membership.GetVoterSet().GetVoters()), n.mayBeCurrent))
 	if status.LeaderID != 0 {
 		result.Leader = n.getSiteName(protocol.GetSiteID(status.LeaderID))
 	}
 	return result
+}
+
+// GetRaftID returns the ID of this node's replica, which changes when it starts with an empty disk.
+func (n *Node) GetRaftID() uint64 { return n.store.RaftID }
+
+// mayBeCurrent reports whether the site of raftID is not known to have another replica.
+func (n *Node) mayBeCurrent(raftID uint64) bool {
+	if protocol.GetSiteID(raftID) == n.config.SiteID {
+		return raftID == n.store.RaftID
+	}
+	peers := n.peers.Load()
+	return peers == nil || !slices.ContainsFunc(*peers, func(peer protocol.PeerStatus) bool {
+		return peer.SiteID == protocol.GetSiteID(raftID) && peer.RaftID != 0 && peer.RaftID != raftID
+	})
 }
 
 func (n *Node) getSiteName(siteID uint32) string {
@@ -180,7 +201,7 @@ func (n *Node) GetPeers() map[string]PeerStatus {
 	result := map[string]PeerStatus{}
 	if peers := n.peers.Load(); peers != nil {
 		for _, peer := range *peers {
-			status := PeerStatus{RoundTrip: peer.RoundTrip, MirrorCount: peer.MirrorCount}
+			status := PeerStatus{RoundTrip: peer.RoundTrip, MirrorCount: peer.MirrorCount, StallDuration: peer.StallDuration, RaftID: peer.RaftID}
 			if peer.HeardAt != 0 {
 				status.LastHeard = n.startedAt.Add(peer.HeardAt)
 			}

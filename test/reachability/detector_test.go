@@ -90,3 +90,22 @@ func TestSiteThatSeldomRunsIsLost(t *testing.T) {
 	}
 	require.Fail(t, "a site that is down most of the time is never lost")
 }
+
+func TestLostSiteThatOneVoterReachesStaysLost(t *testing.T) {
+	t.Parallel()
+	const separated = "site05"
+	f := startFederation(t, 5, "5s")
+	require.NoError(t, f.AddPartition(sim.Partition{Sites: []string{separated}, Others: []string{owner, "site02", "site03"}}))
+	// The site asks each core in turn for its return, and a cut link delays that by seconds.
+	var lostTime time.Time
+	f.waitForStatus("a lasting loss", func(s status) bool {
+		state := s.getSite(separated).State
+		if lostTime.IsZero() && state == "lost" {
+			lostTime = time.Now()
+		}
+		require.True(t, lostTime.IsZero() || state == "lost", "the site is %s again", state)
+		return !lostTime.IsZero() && time.Since(lostTime) > 25*time.Second
+	})
+	require.NoError(t, f.HealPartitions())
+	f.waitForState(separated, "up")
+}

@@ -22,8 +22,10 @@ const (
 )
 
 type ClockReading struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	UnixNs        int64                  `protobuf:"varint,1,opt,name=unix_ns,json=unixNs,proto3" json:"unix_ns,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	UnixNs int64                  `protobuf:"varint,1,opt,name=unix_ns,json=unixNs,proto3" json:"unix_ns,omitempty"`
+	// raft_id is that of the answering replica, or 0 if its release does not send it. An empty disk gives a new one.
+	RaftId        uint64 `protobuf:"varint,2,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -65,13 +67,21 @@ func (x *ClockReading) GetUnixNs() int64 {
 	return 0
 }
 
+func (x *ClockReading) GetRaftId() uint64 {
+	if x != nil {
+		return x.RaftId
+	}
+	return 0
+}
+
 var File_fedstore_v1_clock_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_clock_proto_rawDesc = "" +
 	"\n" +
-	"\x17fedstore/v1/clock.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"'\n" +
+	"\x17fedstore/v1/clock.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"@\n" +
 	"\fClockReading\x12\x17\n" +
-	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs2F\n" +
+	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\x12\x17\n" +
+	"\araft_id\x18\x02 \x01(\x04R\x06raftId2F\n" +
 	"\x05Clock\x12=\n" +
 	"\fGetVoterTime\x12\x12.fedstore.v1.Empty\x1a\x19.fedstore.v1.ClockReadingB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 

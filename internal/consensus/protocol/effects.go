@@ -126,6 +126,10 @@ type PeerStatus struct {
 	// AnsweredAt is when it last showed that it hears this core too, or 0.
 	AnsweredAt  time.Duration
 	MirrorCount int
+	// RaftID is that of its current boot.
+	RaftID uint64
+	// StallDuration is for how long it has reported that no disk takes its writes.
+	StallDuration time.Duration
 	// HasOtherLineage states that its last envelope came from another history, and HasLaterLineage that
 	// that history has the higher terms.
 	HasOtherLineage, HasLaterLineage bool

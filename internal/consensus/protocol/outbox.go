@@ -55,7 +55,7 @@ func (r *Replica) sendOutbox(p *peer, lane Lane) {
 		p.deferredUntilTick = (r.tickCount/deferralTicks + 1) * deferralTicks
 	}
 	if lane == ControlLane {
-		p.isControlDue, p.unsentTicks, envelope.MirrorCount = false, 0, r.mirrorCount
+		p.isControlDue, p.unsentTicks, envelope.MirrorCount = false, 0, r.countWritableMirrors()
 		envelope.SentNs, envelope.QuorumRoundTripNs = int64(r.now), int64(r.quorumRoundTrip)
 		envelope.UnixNs = r.unixNanos
 		envelope.EchoNs, envelope.EchoDelayNs = p.echoNanos, int64(r.now-p.echoReceivedAt)

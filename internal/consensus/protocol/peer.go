@@ -41,6 +41,8 @@ type peer struct {
 	// unsentTicks is the time since the last control envelope to the peer.
 	unsentTicks int
 	mirrorCount uint32
+	// stallDuration adds up the intervals between successive reports of a mirrorCount of 0.
+	stallDuration time.Duration
 	// isLowBandwidth states that the registry declares its link far slower than most.
 	isLowBandwidth  bool
 	hasOtherLineage bool
@@ -124,7 +126,7 @@ func (r *Replica) GetPeers() []PeerStatus {
 	statuses := make([]PeerStatus, len(r.peers))
 	for i, p := range r.peers {
 		statuses[i] = PeerStatus{SiteID: p.siteID, HeardAt: p.heardAt, RoundTrip: p.roundTrip, MirrorCount: int(p.mirrorCount)}
-		statuses[i].AnsweredAt = p.answeredAt
+		statuses[i].AnsweredAt, statuses[i].RaftID, statuses[i].StallDuration = p.answeredAt, p.boot.GetRaftId(), p.stallDuration
 		statuses[i].HasOtherLineage, statuses[i].HasLaterLineage = p.hasOtherLineage, p.hasLaterLineage
 	}
 	return statuses
@@ -186,6 +188,11 @@ func (r *Replica) Receive(siteID uint32, envelope *pb.RaftEnvelope) {
 }
 
 func (p *peer) recordPing(envelope *pb.RaftEnvelope, now time.Duration) {
+	if envelope.GetMirrorCount() > 0 {
+		p.stallDuration = 0
+	} else if p.mirrorCount == 0 && p.echoReceivedAt != 0 {
+		p.stallDuration += now - p.echoReceivedAt
+	}
 	p.echoNanos, p.echoReceivedAt = envelope.GetSentNs(), now
 	p.clock = readPeerClock(envelope, now)
 	p.quorumRoundTrip, p.mirrorCount = time.Duration(envelope.GetQuorumRoundTripNs()), envelope.GetMirrorCount()

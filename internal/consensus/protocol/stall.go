@@ -10,6 +10,15 @@ const stallTicks = 8 * heartbeatTicks
 
 func (r *Replica) isStalled() bool { return r.pendingWriteTicks >= stallTicks }
 
+// countWritableMirrors returns the number of disks that peers may count on. The mirror drops a hung disk only while another
+// works, and a replica whose disks all hang can neither vote nor acknowledge an entry.
+func (r *Replica) countWritableMirrors() uint32 {
+	if r.isStalled() {
+		return 0
+	}
+	return r.mirrorCount
+}
+
 // tickStall hands each group of a stalled replica to the voter that has synced most of what this
 // replica has not. If all disks are slow, there is none, and no election adds to their work.
 func (r *Replica) tickStall() {

@@ -81,3 +81,19 @@ func TestLeaderWithoutALinkToTheAccessLeaderHandsOverItsGroup(t *testing.T) {
 	}
 	w.Finish()
 }
+
+func TestPeersDoNotCountHungDisks(t *testing.T) {
+	t.Parallel()
+	w := simulation.NewWorld(t, makeOptions(5, 1, 20*time.Millisecond))
+	w.RunFor(10 * time.Second)
+	getLastPeer := func() protocol.PeerStatus { return w.GetPeers(1)[3] }
+	require.Equal(t, 2, getLastPeer().MirrorCount)
+	w.DelayWrites(5, 40*time.Second)
+	proposeCommand(w, 1, 0)
+	w.RunUntil("the report of the stall", 4*time.Second, func() bool { return getLastPeer().MirrorCount == 0 })
+	w.RunFor(30 * time.Second)
+	require.InDelta(t, 30, getLastPeer().StallDuration.Seconds(), 2)
+	w.RunUntil("the end of the stall", 15*time.Second, func() bool { return getLastPeer().MirrorCount == 2 })
+	require.Zero(t, getLastPeer().StallDuration)
+	w.Finish()
+}

@@ -155,3 +155,8 @@ func (w *World) GetStatus(siteID, group uint32) protocol.Status {
 	}
 	return protocol.Status{}
 }
+
+// GetPeers returns what the running core of siteID knows of the others.
+func (w *World) GetPeers(siteID uint32) []protocol.PeerStatus {
+	return w.getSite(siteID).core.replica.GetPeers()
+}

@@ -78,6 +78,7 @@ func (w *World) StartSite(siteID uint32) {
 	if c.replica, err = protocol.NewReplica(options); err != nil {
 		w.Failf("start site %d: %v", siteID, err)
 	}
+	c.replica.SetMirrorCount(2)
 	s.core = c
 	c.runEvent(c.setRegistry)
 }

@@ -3,8 +3,10 @@ package federation
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -36,33 +38,52 @@ func (s *service) checkNewAddresses(ctx context.Context, site *pb.Site, request 
 	}
 	for _, check := range checks {
 		check.Site = site.Name
-		if err := s.checkAddressFromSites(ctx, check); err != nil {
-			return err
+		if failure := s.findAddressFailure(ctx, s.runtime.Trust.GetRegistry().Sites, check); failure != "" {
+			return errcode.New(errcode.Conflict, "address %q was not recorded, because %s; start the node at that address first",
+				check.Address, failure)
 		}
 	}
 	return nil
 }
 
-// checkAddressFromSites requires that at least half of the other sites that take part reach the
-// address. If none takes part, this core's own test decides.
-func (s *service) checkAddressFromSites(ctx context.Context, check *pb.CheckAddressRequest) error {
+// checkReturn requires what the failure detector does to keep site up: that no majority of the voters fails to reach it.
+func (s *service) checkReturn(ctx context.Context, registry *pb.SiteRegistry, site *pb.Site) error {
+	voters := slices.DeleteFunc(slices.Clone(registry.Sites), func(other *pb.Site) bool { return !slices.Contains(registry.Voters, other.Name) })
+	check := &pb.CheckAddressRequest{Site: site.Name, Role: string(principal.RoleCore), Address: s.getCurrentTarget(site).Address}
+	if failure := s.findAddressFailure(ctx, voters, check); failure != "" {
+		return errcode.New(errcode.Unavailable, "site %s stays lost, because %s", site.Name, failure)
+	}
+	return context.Cause(ctx) // Voters that are still trying have not abstained.
+}
+
+// findAddressFailure returns "" if at least half of the other sites that take part reach the address. If none takes part,
+// this core's own test decides.
+func (s *service) findAddressFailure(ctx context.Context, sites []*pb.Site, check *pb.CheckAddressRequest) string {
 	ctx, cancel := context.WithTimeout(ctx, addressCheckTimeout+siteProbeTimeout)
 	defer cancel()
-	sites := s.runtime.Trust.GetRegistry().Sites
+	sites = slices.DeleteFunc(slices.Clone(sites), func(site *pb.Site) bool {
+		return site.Name == check.Site || site.Name != s.runtime.Principal.Site && !placement.IsOnline(site.State)
+	})
 	responses := make([]*pb.CheckAddressResponse, len(sites))
 	var ownResponse *pb.CheckAddressResponse
+	var successCount atomic.Int64
 	var calls sync.WaitGroup
+	recordResponse := func(i int, response *pb.CheckAddressResponse) {
+		if responses[i] = response; response != nil && response.Failure == "" && 2*successCount.Add(1) >= int64(len(sites)) {
+			cancel() // The others cannot change the result.
+		}
+	}
+	calls.Go(func() {
+		ownResponse = s.runAddressCheck(ctx, check)
+		if i := slices.IndexFunc(sites, func(site *pb.Site) bool { return site.Name == s.runtime.Principal.Site }); i >= 0 {
+			recordResponse(i, ownResponse)
+		}
+	})
 	for i, site := range sites {
 		calls.Go(func() {
-			if site.Name == s.runtime.Principal.Site {
-				ownResponse = s.runAddressCheck(ctx, check)
-				if site.Name != check.Site {
-					responses[i] = ownResponse
-				}
-			} else if site.Name != check.Site && placement.IsOnline(site.State) {
-				if client, err := s.getReachabilityClient(site); err == nil {
-					responses[i], _ = client.CheckAddress(ctx, check) // A core that does not answer abstains.
-				}
+			if client, err := s.getReachabilityClient(site); err == nil && site.Name != s.runtime.Principal.Site {
+				response, _ := client.CheckAddress(ctx, check) // A core that does not answer abstains.
+				recordResponse(i, response)
 			}
 		})
 	}
@@ -78,11 +99,9 @@ func (s *service) checkAddressFromSites(ctx context.Context, check *pb.CheckAddr
 		}
 	}
 	if 2*failureCount <= len(responses) {
-		return nil
+		return ""
 	}
-	return errcode.New(errcode.Conflict,
-		"address %q was not recorded, because %d of %d sites do not reach the %s there (%s); "+
-			"start the node at that address first", check.Address, failureCount, len(responses), check.Role, firstFailure)
+	return fmt.Sprintf("%d of %d sites do not reach the %s there (%s)", failureCount, len(responses), check.Role, firstFailure)
 }
 
 // CheckAddress implements pb.ReachabilityServer.

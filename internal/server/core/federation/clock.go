@@ -19,5 +19,5 @@ func (s clockService) GetVoterTime(context.Context, *pb.Empty) (*pb.ClockReading
 	if !voterTime.IsAgreed() {
 		return nil, errcode.New(errcode.Unavailable, "the core knows no time on which a majority of the voters agrees")
 	}
-	return &pb.ClockReading{UnixNs: voterTime.Lower}, nil
+	return &pb.ClockReading{UnixNs: voterTime.Lower, RaftId: s.replica.GetRaftID()}, nil
 }

@@ -115,13 +115,13 @@ func (o observation) planState(site *pb.Site, gracePeriod time.Duration) pb.Site
 }
 
 // planVoters returns the voter set that registry should have. It keeps every voter that works,
-// and fills the set with the nearest sites that are up. A voter that is away or has been silent
+// and fills the set with the nearest sites that are up. A voter that is away, has been silent or has hung disks
 // stays only while no site can replace it; a leaving site votes only while too few others do.
 func (o observation) planVoters(registry *pb.SiteRegistry) []string {
 	var voters, candidates, absentVoters, absentLeavingVoters []string
 	awayCount := 0
 	for _, site := range registry.Sites {
-		isUp := site.State == pb.SiteState_SITE_STATE_UP
+		isUp := site.State == pb.SiteState_SITE_STATE_UP && o.peers[site.Name].StallDuration < voterReplacementTimeout
 		switch {
 		case site.Leaving:
 			isAbsent := site.State == pb.SiteState_SITE_STATE_AWAY ||

@@ -109,7 +109,7 @@ func TestPlanStateWhenLogTimeIsAhead(t *testing.T) {
 func TestPlanVoters(t *testing.T) {
 	// Each character is one site, named by its index: up, briefly silent, silent, away, draining,
 	// lost or being expelled. A, B and S are leaving as well, and c is up with a cut link to the leader.
-	// Later sites are nearer to the leader.
+	// h is up with hung disks. Later sites are nearer to the leader.
 	for _, test := range []struct{ sites, voters, expected string }{
 		{"uuuuuuuuu", "0123456", "0123456"},
 		{"ubuuuuuuu", "0123456", "0123456"},
@@ -134,13 +134,16 @@ func TestPlanVoters(t *testing.T) {
 		{"uSuuul", "0234", "0234"},
 		{"ulluuuuuu", "03456", "0345678"},
 		{"dds", "012", "012"},
+		{"uhuuuuuuu", "0123456", "0234568"},
+		{"usuuuuuuh", "0123456", "0234567"},
+		{"uhuuu", "01234", "01234"},
 	} {
 		current := observation{now: testTime, unixNanos: testTime.UnixNano(), ownSite: "0", peers: make(map[string]consensus.PeerStatus), stateStarts: make(map[string]stateStart)}
 		registry := &pb.SiteRegistry{}
 		for i, kind := range test.sites {
 			site := &pb.Site{Name: string(rune('0' + i)), Leaving: strings.ContainsRune("deABS", kind)}
 			kind = unicode.ToLower(kind)
-			site.State = map[rune]pb.SiteState{'u': up, 'b': unreachable, 's': unreachable, 'a': away, 'd': draining, 'e': draining, 'l': lost}[kind]
+			site.State = map[rune]pb.SiteState{'u': up, 'h': up, 'b': unreachable, 's': unreachable, 'a': away, 'd': draining, 'e': draining, 'l': lost}[kind]
 			if kind == 'b' {
 				site.StateSinceNs = getPastNanos(time.Second)
 			}
@@ -150,6 +153,8 @@ func TestPlanVoters(t *testing.T) {
 				site.ExpulsionIndex = 1
 			case 'c':
 				delete(current.peers, site.Name)
+			case 'h':
+				current.peers[site.Name] = consensus.PeerStatus{LastAnsweredOnRoute: testTime, StallDuration: voterReplacementTimeout}
 			}
 			registry.Sites = append(registry.Sites, site)
 		}

@@ -194,7 +194,7 @@ func (s *service) ReturnSite(ctx context.Context, _ *pb.Empty) (*pb.SiteRegistry
 	if declared, active := transport.GetCallerVersion(ctx), registry.FederationVersion; declared < active {
 		return nil, version.NewUpgradeError(errcode.Conflict, site.Name, declared, active)
 	}
-	if err := s.checkTarget(ctx, s.getCurrentTarget(site)); err != nil {
+	if err := s.checkReturn(ctx, registry, site); err != nil {
 		return nil, err
 	}
 	return s.proposeState(ctx, site, pb.SiteState_SITE_STATE_UP)

@@ -29,7 +29,7 @@ func (m *Monitor) WaitForLivePeers(ctx context.Context, check func(isLive func(S
 	answers, hasAnswered := make(chan SiteNode, 2*len(sites)), map[SiteNode]bool{}
 	for _, site := range sites {
 		go func() {
-			if m.wasRecentlyHeard(site.Name) && m.pingCore(ctx, site) == nil {
+			if m.wasRecentlyHeard(site.Name) && m.isHeardReplicaLive(ctx, site) {
 				answers <- SiteNode{site.Name, principal.RoleCore}
 			}
 		}()
@@ -61,13 +61,24 @@ func (m *Monitor) WaitForLivePeers(ctx context.Context, check func(isLive func(S
 	}
 }
 
-// pingCore uses a call that a core answers from memory.
 func (m *Monitor) pingCore(ctx context.Context, site *pb.Site) error {
-	connection, err := m.dialer.GetConnection(transport.GetCoreTarget(site), "")
-	if err == nil {
-		_, err = pb.NewClockClient(connection).GetVoterTime(ctx, &pb.Empty{})
-	}
+	_, err := m.readClock(ctx, site)
 	return err
+}
+
+// isHeardReplicaLive reports whether the replica that sent site's last heartbeat answers, and not one with an empty disk.
+func (m *Monitor) isHeardReplicaLive(ctx context.Context, site *pb.Site) bool {
+	reading, err := m.readClock(ctx, site)
+	return err == nil && (reading.RaftId == 0 || reading.RaftId == m.replica.GetPeers()[site.Name].RaftID)
+}
+
+// readClock is a call that a core answers from memory.
+func (m *Monitor) readClock(ctx context.Context, site *pb.Site) (*pb.ClockReading, error) {
+	connection, err := m.dialer.GetConnection(transport.GetCoreTarget(site), "")
+	if err != nil {
+		return nil, err
+	}
+	return pb.NewClockClient(connection).GetVoterTime(ctx, &pb.Empty{})
 }
 
 // pingKeyHolder returns nil if the first gateway of site answers.

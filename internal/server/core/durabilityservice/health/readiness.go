@@ -88,15 +88,15 @@ func (m *Monitor) CheckMismatches(mismatches []*pb.ReplicaMismatch) error {
 
 // checkQuorums requires that, less any two sites, mirroredSites hold a majority of every group.
 func checkQuorums(mirroredSites []string, groups []consensus.GroupStatus) error {
-	intersect := func(sites, others []string) []string {
-		return slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return !slices.Contains(others, site) })
-	}
 	for groupID, group := range groups {
 		if group.IsChanging {
 			return errcode.New(errcode.Unavailable, "metadata group %d still needs a majority of its outgoing voters", groupID)
 		}
 		requiredCount := len(group.Voters)/2 + 1 + placement.ParityGroupCount
-		if online := intersect(group.Voters, mirroredSites); len(online) < requiredCount {
+		online := slices.DeleteFunc(slices.Clone(group.Voters), func(site string) bool {
+			return !slices.Contains(mirroredSites, site) || slices.Contains(group.ErasedVoters, site)
+		})
+		if len(online) < requiredCount {
 			return errcode.New(errcode.Unavailable, "the metadata would not survive two more site losses: group %d needs %d of its %d voters online with their metadata on two disks, and has %d: %q",
 				groupID, requiredCount, len(group.Voters), len(online), online)
 		}

@@ -25,3 +25,9 @@ func TestNoCommitWhileOutgoingVotersAreNeeded(t *testing.T) {
 	err := checkQuorums(sites, []consensus.GroupStatus{{Voters: sites, IsChanging: true}})
 	require.Equal(t, errcode.Unavailable, errcode.Get(err))
 }
+
+func TestErasedVoterDoesNotCount(t *testing.T) {
+	sites := []string{"a", "b", "c", "d", "e"}
+	err := checkQuorums(sites, []consensus.GroupStatus{{Voters: sites}, {Voters: sites, ErasedVoters: sites[4:]}})
+	require.ErrorContains(t, err, "group 1 needs 5 of its 5 voters")
+}
