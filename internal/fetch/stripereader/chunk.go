@@ -153,6 +153,9 @@ func (s *stripeRead) readChunk(ctx context.Context, current *chunk, share *floww
 	complete, err := g.collectSpans(current.needed)
 	g.stopReads()
 	defer g.held.releaseBuffers()
+	if err == nil && !complete {
+		complete, err = s.collectRows(ctx, g.held, current.needed)
+	}
 	if err != nil {
 		return err
 	}

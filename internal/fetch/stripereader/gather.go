@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/fetch/flowwindow"
 	"github.com/fedstore/fedstore/internal/network/peerhealth"
+	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
 const (
@@ -220,7 +221,8 @@ func (g *gather) receiveData(read *groupRead) error {
 			reportedOffset = offset
 		}
 		if err != nil && offset < len(read.data) {
-			return errcode.New(errcode.Unavailable, "response ended after %d of %d bytes: %w", offset, len(read.data), err)
+			// A store can report a damaged row only by ending the response.
+			return transport.RangeError{Cause: errcode.New(errcode.Unavailable, "response ended after %d of %d bytes: %w", offset, len(read.data), err)}
 		}
 	}
 	return nil

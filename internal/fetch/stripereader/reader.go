@@ -21,6 +21,7 @@ import (
 	"github.com/fedstore/fedstore/internal/fetch/flowwindow"
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/network/peerhealth"
+	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
 // Stores send a run's bytes before the window has admitted them, until the sockets' buffers are
@@ -106,7 +107,8 @@ type stripeRead struct {
 	abort          context.CancelCauseFunc
 
 	mutex sync.Mutex
-	// groupErrors holds the first error of each group. A failed group is not asked again.
+	// groupErrors holds the first error of each whole group, or else its last transport.RangeError. Only collectRows asks a
+	// failed group again.
 	groupErrors []error
 	// rangeError is the first reason for which a range was not delivered.
 	rangeError error
@@ -114,7 +116,7 @@ type stripeRead struct {
 
 // Read delivers request.Ranges to request.Visit. If some are unreadable it still delivers the
 // others, and returns errcode.Denied or errcode.Corrupt if that is the cause and otherwise
-// errcode.Unavailable. It does not retry a failed group.
+// errcode.Unavailable. It retries a group only for other rows than it has failed in.
 func (r *Reader) Read(ctx context.Context, request Request) error {
 	s, err := newStripeRead(r, request)
 	if err != nil {
@@ -230,7 +232,7 @@ func newStripeRead(reader *Reader, request Request) (*stripeRead, error) {
 func (s *stripeRead) recordGroupError(groupIndex int, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.groupErrors[groupIndex] == nil {
+	if previous := s.groupErrors[groupIndex]; previous == nil || err != nil && transport.IsRangeError(previous) {
 		s.groupErrors[groupIndex] = err
 	}
 }

@@ -14,13 +14,31 @@ func LocateFlippedBit(data []byte, expectedChecksum uint32) (bitIndex int, isFou
 	// The CRC is linear: a flip changes it by the register that the bit leaves if only zeros follow.
 	register := uint32(1)
 	for bitIndex = 8*len(data) - 1; bitIndex >= 0 && syndrome != 0; bitIndex-- {
-		register = (register >> 1) ^ (register&1)*crc32.Castagnoli
+		register = shiftRegister(register)
 		if register == syndrome {
 			return bitIndex, true
 		}
 	}
 	return 0, false
 }
+
+// LocateFlippedPair is LocateFlippedBit for two bits, of which the second has the index getPartner(bitIndex).
+func LocateFlippedPair(data []byte, expectedChecksum uint32, getPartner func(bitIndex int) int) (bitIndex int, isFound bool) {
+	syndrome, registers, register := GetChecksum(data)^expectedChecksum, make([]uint32, 8*len(data)), uint32(1)
+	for bitIndex := len(registers) - 1; bitIndex >= 0; bitIndex-- {
+		register = shiftRegister(register)
+		registers[bitIndex] = register
+	}
+	for bitIndex, register := range registers {
+		if partner := getPartner(bitIndex); partner >= 0 && partner < len(registers) && register^registers[partner] == syndrome {
+			return bitIndex, true
+		}
+	}
+	return 0, false
+}
+
+// shiftRegister feeds one zero bit to the CRC.
+func shiftRegister(register uint32) uint32 { return (register >> 1) ^ (register&1)*crc32.Castagnoli }
 
 // InvertBit inverts the bit of data that has bitIndex, as LocateFlippedBit counts.
 func InvertBit(data []byte, bitIndex int) { data[bitIndex/8] ^= 1 << (bitIndex % 8) }

@@ -23,6 +23,8 @@ import (
 const (
 	// errorCodeHeader carries the errcode.Code of a failed bulk request. The body is the message.
 	errorCodeHeader = "Fedstore-Error-Code"
+	// rangeErrorHeader is present if the error is a RangeError.
+	rangeErrorHeader = "Fedstore-Range-Error"
 	// maxErrorMessageSize bounds that message, in bytes. It holds a few quoted paths.
 	maxErrorMessageSize = 64 << 10
 	// maxIdleConnectionCount bounds the pooled bulk connections to one target.
@@ -35,6 +37,16 @@ const (
 
 // ErrUnknownPath is the error of a bulk request for which the server has no handler.
 var ErrUnknownPath = errors.New("404 Not Found")
+
+// RangeError marks a failure that concerns only the requested bytes, so that a request for others may succeed. A handler's
+// error keeps the mark unless the response has started.
+type RangeError struct{ Cause error }
+
+func (e RangeError) Error() string { return e.Cause.Error() }
+func (e RangeError) Unwrap() error { return e.Cause }
+
+// IsRangeError reports whether err wraps a RangeError.
+func IsRangeError(err error) bool { return errors.As(err, &RangeError{}) }
 
 // DoBulk sends one HTTP request on a pooled connection and returns the response body, which the
 // caller must close. The connection is reused if the body was read to its end.
@@ -193,7 +205,11 @@ func readHandlerError(target Target, response *http.Response) error {
 	if err != nil || errcode.Code(code) == errcode.OK {
 		return errcode.New(errcode.Other, "%s answered %.80q", target, response.Status)
 	}
-	return errcode.New(errcode.Code(code), "%s", message)
+	err = errcode.New(errcode.Code(code), "%s", message)
+	if response.Header.Get(rangeErrorHeader) != "" {
+		return RangeError{err}
+	}
+	return err
 }
 
 // bulkResponse is a response body. Close may be called while a Read is blocked.

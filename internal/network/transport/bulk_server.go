@@ -55,6 +55,9 @@ func (s *Server) HandleBulk(pattern string, handler func(http.ResponseWriter, *h
 		}
 		clear(response.Header())
 		response.Header().Set(errorCodeHeader, strconv.FormatUint(uint64(code), 10))
+		if IsRangeError(err) {
+			response.Header().Set(rangeErrorHeader, "1")
+		}
 		response.Header().Set("Content-Length", strconv.Itoa(len(err.Error())))
 		// Without this, net/http would wait for more of the request body before it answers.
 		if request.ContentLength != 0 {

@@ -116,10 +116,10 @@ func (h *groupHandler) sendRanges(ctx context.Context, writer io.Writer, locatio
 		}
 		for offset, end := byteRange.GetOffset(), byteRange.GetOffset()+byteRange.GetLength(); offset < end; {
 			data, err := reader.ReadRange(offset, end)
-			if err == nil {
-				err = pacer.WaitForBytes(ctx, len(data))
-			}
 			if err != nil {
+				return transport.RangeError{Cause: err}
+			}
+			if err := pacer.WaitForBytes(ctx, len(data)); err != nil {
 				return err
 			}
 			if _, err := output.Write(data); err != nil {

@@ -147,6 +147,9 @@ func (p *pass) scheduleStripe(level priority, stripeID uint64, groups []stripest
 	groupIndexes = slices.DeleteFunc(groupIndexes, func(groupIndex int) bool { return placement.GetPendingGroup(job.stripe, uint32(groupIndex)) != nil })
 	switch level {
 	case priorityNoMargin, priorityOneMargin:
+		if margin < 0 && job.ownerSite == nil {
+			groupIndexes = selectRowDecodes(job.stripe, groups, groupIndexes)
+		}
 		isBlocked, err = p.scheduleRebuilds(job, groupIndexes, margin)
 	case priorityMove:
 		isBlocked, err = p.scheduleMoves(job, groupIndexes)
@@ -252,7 +255,7 @@ func (p *pass) reservePlacement(job *job, pending *pb.GroupPlacement) bool {
 func (p *pass) scheduleRebuilds(job *job, groupIndexes []int, margin int) (isBlocked bool, err error) {
 	method, maxLoad := pb.RepairMethod_REPAIR_METHOD_DECODE, 1.0
 	switch {
-	case len(groupIndexes) == 0 || job.ownerSite == nil && margin < 0:
+	case len(groupIndexes) == 0:
 		return false, nil
 	case job.ownerSite == nil:
 	case canSend(job.ownerSite):
@@ -287,10 +290,30 @@ func (p *pass) scheduleRebuilds(job *job, groupIndexes []int, margin int) (isBlo
 			pending.OwnerSite = job.ownerSite.Name
 		}
 		if p.reservePlacement(job, pending) && method == pb.RepairMethod_REPAIR_METHOD_DECODE {
+			if margin < 0 {
+				break
+			}
 			method, supplierGroupIndex = pb.RepairMethod_REPAIR_METHOD_SUPPLIED, pending.GroupIndex
 		}
 	}
 	return isBlocked, nil
+}
+
+// selectRowDecodes orders groupIndexes for a stripe with more unreadable groups than parity. Its damaged groups may have lost
+// different rows, which only a decode shows. One runs at a time, first for the groups that have no readable row.
+func selectRowDecodes(stripe *pb.Stripe, groups []stripestate.IndexedGroup, groupIndexes []int) []int {
+	var absent []int
+	for _, group := range groups {
+		if !group.MayHaveReadableRows() {
+			absent = append(absent, group.GetGroupIndex())
+		}
+	}
+	if len(absent) > placement.ParityGroupCount || slices.ContainsFunc(stripe.PendingGroups, isRebuild) {
+		return nil
+	}
+	isDamaged := func(groupIndex int) bool { return !slices.Contains(absent, groupIndex) }
+	isAbsent := func(groupIndex int) bool { return !isDamaged(groupIndex) }
+	return slices.Concat(slices.DeleteFunc(slices.Clone(groupIndexes), isDamaged), slices.DeleteFunc(groupIndexes, isAbsent))
 }
 
 func isRebuild(pending *pb.GroupPlacement) bool {

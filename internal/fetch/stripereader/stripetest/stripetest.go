@@ -13,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/erasure"
+	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
 // Fault is the behavior of one group's store.
@@ -38,7 +39,12 @@ type Stripe struct {
 	RequestedSize, RequestCount atomic.Int64
 
 	faults sync.Map
+	// damagedRows has a key for each groupRow that its store cannot read.
+	damagedRows sync.Map
+	geometry    erasure.Geometry
 }
+
+type groupRow struct{ groupIndex, rowIndex int }
 
 // Encode returns the stripe of payload. It panics if the layout or the size is invalid.
 func Encode(stripeID uint64, layout *pb.Layout, payload []byte) *Stripe {
@@ -47,6 +53,7 @@ func Encode(stripeID uint64, layout *pb.Layout, payload []byte) *Stripe {
 		panic(err)
 	}
 	s := &Stripe{Manifest: &pb.Stripe{Id: stripeID, FormatVersion: erasure.FormatVersion, Layout: layout, PayloadSize: uint64(len(payload))}}
+	s.geometry = geometry
 	for groupIndex := range geometry.GetGroupCount() {
 		site := fmt.Sprint("site", groupIndex)
 		group := &pb.Group{Site: site, StoreAddress: site}
@@ -69,6 +76,24 @@ func (s *Stripe) SetFault(fault Fault, groupIndexes ...int) {
 	for _, groupIndex := range groupIndexes {
 		s.faults.Store(groupIndex, fault)
 	}
+}
+
+// DamageRow makes each response of a group end where it reaches the row.
+func (s *Stripe) DamageRow(groupIndex, rowIndex int) {
+	s.damagedRows.Store(groupRow{groupIndex, rowIndex}, true)
+}
+
+// countReadableBytes returns the size of ranges up to the first damaged row of a group.
+func (s *Stripe) countReadableBytes(groupIndex int, ranges []*pb.ByteRange) (size uint64) {
+	for _, next := range ranges {
+		for rowIndex := s.geometry.GetGroupRowIndex(next.Offset); rowIndex <= s.geometry.GetGroupRowIndex(next.Offset+next.Length-1); rowIndex++ {
+			if _, isDamaged := s.damagedRows.Load(groupRow{groupIndex, rowIndex}); isDamaged {
+				return size + max(s.geometry.GetRow(rowIndex).GroupOffset, next.Offset) - next.Offset
+			}
+		}
+		size += next.Length
+	}
+	return size
 }
 
 // Open implements stripereader.OpenFunc.
@@ -100,6 +125,9 @@ func (s *Stripe) Open(ctx context.Context, groupIndex int, ranges []*pb.ByteRang
 			data[i] = ^data[i]
 		}
 	default:
+		if data = data[:s.countReadableBytes(groupIndex, ranges)]; len(data) == 0 {
+			return nil, transport.RangeError{Cause: errcode.New(errcode.Unavailable, "the row has two unreadable cells")}
+		}
 		s.RequestedSize.Add(int64(len(data)))
 		s.RequestCount.Add(1)
 	}

@@ -23,20 +23,24 @@ func (f correctedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	return size, err
 }
 
-// correctBits returns a verified reader of a file with up to one flipped bit in each cell and header section.
-func correctBits(source disk.File, location Location, fragmentIndex int) (*fragmentReader, error) {
-	corrected := correctedFile{source, map[int64]byte{}}
-	if err := corrected.correctHeader(location.Geometry); err != nil {
-		return nil, err
+func newCorrectedFile(source disk.File) correctedFile { return correctedFile{source, map[int64]byte{}} }
+
+// correctBits inverts up to one flipped bit in each cell and header section, and leaves other damage. It fails only
+// with an error that is no damage. The caller verifies the result.
+func correctBits(source disk.File, location Location, fragmentIndex int) (correctedFile, error) {
+	corrected := newCorrectedFile(source)
+	var header *erasure.Header
+	err := corrected.correctHeader(location.Geometry)
+	if err == nil {
+		header, err = readMatchingHeader(corrected, location, fragmentIndex)
 	}
-	header, err := readMatchingHeader(corrected, location, fragmentIndex)
 	if err == nil {
 		err = corrected.correctCells(header)
 	}
-	if err != nil {
-		return nil, err
+	if disk.IsDamage(err) {
+		err = nil
 	}
-	return verifyCorrectedFile(corrected, location, fragmentIndex)
+	return corrected, err
 }
 
 func (f correctedFile) correctHeader(geometry erasure.Geometry) error {
@@ -54,22 +58,42 @@ func (f correctedFile) correctHeader(geometry erasure.Geometry) error {
 	return nil
 }
 
+// correctCells skips as many other damaged cells as one run of bad sectors can touch. A failed read can take seconds.
 func (f correctedFile) correctCells(header *erasure.Header) error {
 	buffer := make([]byte, header.Geometry.GetRow(0).CellSize)
-	for rowIndex, checksum := range header.Checksums {
-		cell, offset := buffer[:header.Geometry.GetRow(rowIndex).CellSize], header.Geometry.GetCellOffset(rowIndex)
-		if err := readFull(f.File, cell, offset); err != nil {
-			return err
+	maxSkippedCount := header.Geometry.GetParitySize()/len(buffer) + 2
+	for rowIndex, skippedCount := 0, 0; rowIndex < len(header.Checksums); rowIndex++ {
+		if err := f.correctCell(header, rowIndex, buffer, nil); err != nil {
+			if skippedCount++; skippedCount > maxSkippedCount || !disk.IsDamage(err) {
+				return err
+			}
 		}
-		if erasure.GetChecksum(cell) == checksum {
-			continue
-		}
-		bitIndex, isFound := erasure.LocateFlippedBit(cell, checksum)
-		if !isFound {
-			return errcode.New(errcode.Corrupt, "cell of row %d differs in more than one bit", rowIndex)
-		}
+	}
+	return nil
+}
+
+// correctCell inverts one bit of a cell with a wrong checksum. If getPartner is not nil, it may instead invert two, the
+// second at the bit offset in the file that getPartner returns for the first.
+func (f correctedFile) correctCell(header *erasure.Header, rowIndex int, buffer []byte, getPartner func(bitOffset int64) int64) error {
+	cell, offset := buffer[:header.Geometry.GetRow(rowIndex).CellSize], header.Geometry.GetCellOffset(rowIndex)
+	checksum := header.Checksums[rowIndex]
+	if err := readFull(f.File, cell, offset); err != nil || erasure.GetChecksum(cell) == checksum {
+		return err
+	}
+	invertBit := func(bitIndex int) {
 		erasure.InvertBit(cell, bitIndex)
 		f.correctedBytes[offset+int64(bitIndex/8)] = cell[bitIndex/8]
 	}
+	bitIndex, isFound := erasure.LocateFlippedBit(cell, checksum)
+	if !isFound && getPartner != nil {
+		getPartnerIndex := func(bitIndex int) int { return int(getPartner(8*offset+int64(bitIndex)) - 8*offset) }
+		if bitIndex, isFound = erasure.LocateFlippedPair(cell, checksum, getPartnerIndex); isFound {
+			invertBit(getPartnerIndex(bitIndex))
+		}
+	}
+	if !isFound {
+		return errcode.New(errcode.Corrupt, "cell of row %d differs in more than one bit", rowIndex)
+	}
+	invertBit(bitIndex)
 	return nil
 }

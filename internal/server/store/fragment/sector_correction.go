@@ -10,8 +10,12 @@ import (
 	"github.com/fedstore/fedstore/internal/server/store/disk"
 )
 
-// parityReadSize is the size in bytes of the reads that compute the parity of a whole file.
-const parityReadSize = 1 << 20
+const (
+	// parityReadSize is the size in bytes of the reads that compute the parity of a whole file.
+	parityReadSize = 1 << 20
+	// logicalSectorSize is the least size in bytes of a disk's sector. A run of bad ones starts at a multiple of it.
+	logicalSectorSize = 512
+)
 
 // patchedFile reads patch in place of the file's bytes at patchOffset, which may be unreadable.
 type patchedFile struct {
@@ -80,6 +84,8 @@ type damagedSection struct {
 	start, end int64
 	// verify reads the section from source.
 	verify func(source disk.File) error
+	// correctBits is correctedFile.correctHeader or correctedFile.correctCell for the section.
+	correctBits func(file correctedFile, getPartner func(bitOffset int64) int64) error
 }
 
 // findDamagedSection returns the first section of a fragment file that is unreadable or has a wrong checksum. It
@@ -90,13 +96,15 @@ func findDamagedSection(source disk.File, location Location, fragmentIndex int) 
 	section := damagedSection{0, int64(geometry.GetHeaderSize()), func(source disk.File) (err error) {
 		header, err = readMatchingHeader(source, location, fragmentIndex)
 		return err
-	}}
+	}, func(file correctedFile, _ func(int64) int64) error { return file.correctHeader(geometry) }}
 	buffer := make([]byte, geometry.GetRow(0).CellSize)
 	err := section.verify(source)
 	for rowIndex := 0; rowIndex < geometry.GetRowCount() && err == nil; rowIndex++ {
 		cell, offset := buffer[:geometry.GetRow(rowIndex).CellSize], geometry.GetCellOffset(rowIndex)
 		section = damagedSection{offset, offset + int64(len(cell)), func(source disk.File) error {
 			return (&fragmentReader{file: source, header: header}).readCell(rowIndex, cell)
+		}, func(file correctedFile, getPartner func(int64) int64) error {
+			return file.correctCell(header, rowIndex, buffer, getPartner)
 		}}
 		err = section.verify(source)
 	}
@@ -114,22 +122,44 @@ func correctSectors(source disk.File, location Location, fragmentIndex int) (*fr
 	}
 	geometry := location.Geometry
 	fileSize, paritySize := int64(geometry.GetFileSize(erasure.FragmentFormatWithTrailer)), geometry.GetParitySize()
-	getSectorOffset := func(offset int64) int64 { return offset - offset%erasure.SectorSize }
-	firstOffset, lastOffset := getSectorOffset(section.start), getSectorOffset(section.end-1)
-	sectors, syndrome, err := readSyndrome(source, fileSize, paritySize, firstOffset, lastOffset+int64(paritySize))
+	firstOffset, lastOffset := section.start/erasure.SectorSize*erasure.SectorSize, (section.end-1)/logicalSectorSize*logicalSectorSize
+	endOffset := (lastOffset+erasure.SectorSize-1)/erasure.SectorSize*erasure.SectorSize + int64(paritySize)
+	sectors, syndrome, err := readSyndrome(source, fileSize, paritySize, firstOffset, endOffset)
 	if err != nil {
 		return nil, err
 	}
-	// The run starts in the section. A range that starts later leaves its first sector wrong.
-	for offset := lastOffset; offset >= firstOffset && section.verify != nil; offset -= erasure.SectorSize {
-		patched := patchedFile{source, slices.Clone(sectors), firstOffset}
-		run := patched.patch[offset-firstOffset:]
-		syndrome.CorrectBytes(run[:min(len(run), paritySize)], offset)
-		if section.verify(patched) == nil {
-			return verifyCorrectedFile(patched, location, fragmentIndex)
+	// The parity copies each flipped bit that no checksum could locate into the corrected range, to the offset that is equal
+	// modulo its size. The search for such bits is slow, so it comes second.
+	for _, hasFlippedBits := range []bool{false, true} {
+		// The run starts in the section. A range that starts later leaves its first sector wrong.
+		for offset := lastOffset; offset >= firstOffset && section.verify != nil; offset -= logicalSectorSize {
+			patched := patchedFile{source, slices.Clone(sectors), firstOffset}
+			run := patched.patch[offset-firstOffset:]
+			syndrome.CorrectBytes(run[:min(len(run), paritySize)], offset)
+			corrected, period := newCorrectedFile(patched), 8*int64(paritySize)
+			getPartner := func(bitOffset int64) int64 { return 8*offset + ((bitOffset-8*offset)%period+period)%period }
+			if hasFlippedBits && section.correctBits(corrected, getPartner) != nil || section.verify(corrected) != nil {
+				continue
+			}
+			// A checksum can suggest flipped bits by chance, so only an exact match ends the search.
+			if _, reader, err := correctAndVerifyBits(corrected, location, fragmentIndex); !disk.IsDamage(err) {
+				return reader, err
+			} else if len(corrected.correctedBytes) == 0 {
+				break
+			}
 		}
 	}
 	return nil, errcode.New(errcode.Corrupt, "the trailer does not correct the damage at offset %d", section.start)
+}
+
+// correctAndVerifyBits returns the result of correctBits, and a reader if no other damage is left.
+func correctAndVerifyBits(source disk.File, location Location, fragmentIndex int) (correctedFile, *fragmentReader, error) {
+	corrected, err := correctBits(source, location, fragmentIndex)
+	if err != nil {
+		return corrected, nil, err
+	}
+	reader, err := verifyCorrectedFile(corrected, location, fragmentIndex)
+	return corrected, reader, err
 }
 
 // verifyCorrectedFile reads all cells, because only the fragment's hash proves that a correction is right.
@@ -142,7 +172,7 @@ func verifyCorrectedFile(corrected disk.File, location Location, fragmentIndex i
 	return reader, reader.verifyCells(context.Background(), nil)
 }
 
-// openCorrectedFragment is openFragment for a file with damage that correctSectors or correctBits corrects.
+// openCorrectedFragment is openFragment for a file with damage that correctBits and correctSectors correct.
 func openCorrectedFragment(
 	files disk.FileSystem, source *disk.Disk, location Location, fragmentIndex int,
 ) (*fragmentReader, error) {
@@ -150,9 +180,13 @@ func openCorrectedFragment(
 	if err != nil {
 		return nil, err
 	}
-	reader, err := correctSectors(opened, location, fragmentIndex)
+	corrected, reader, err := correctAndVerifyBits(opened, location, fragmentIndex)
 	if disk.IsDamage(err) {
-		reader, err = correctBits(opened, location, fragmentIndex)
+		reader, err = correctSectors(corrected, location, fragmentIndex)
+	}
+	if disk.IsDamage(err) && len(corrected.correctedBytes) > 0 {
+		// A bad sector has the checksum of a flipped bit in one of 8,192 cases.
+		reader, err = correctSectors(opened, location, fragmentIndex)
 	}
 	if err != nil {
 		_ = opened.Close()

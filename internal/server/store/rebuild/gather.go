@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"github.com/fedstore/fedstore/internal/network/bandwidth"
 	"github.com/fedstore/fedstore/internal/network/peerhealth"
 	"github.com/fedstore/fedstore/internal/network/storeclient"
+	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
 const (
@@ -26,8 +28,9 @@ const (
 
 // chunk is whole rows at the same offset of several group streams, at most about one budget piece of each.
 type chunk struct {
-	ranges []*pb.ByteRange
-	size   int
+	firstRow, endRow int
+	ranges           []*pb.ByteRange
+	size             int
 	// slices is by group index, and has pooled buffers.
 	slices [][]byte
 	err    error
@@ -36,6 +39,25 @@ type chunk struct {
 	// mutex guards excluded, which marks by group index the targets of a decode and the sources already tried.
 	mutex    sync.Mutex
 	excluded []bool
+	// readErrors is by group index.
+	readErrors []error
+}
+
+func (t *transfer) newChunk(firstRow, endRow int) *chunk {
+	groupCount := t.geometry.GetGroupCount()
+	c := &chunk{
+		firstRow: firstRow, endRow: endRow, done: make(chan struct{}),
+		slices: make([][]byte, groupCount), readErrors: make([]error, groupCount),
+	}
+	c.ranges, c.size = t.listRanges(firstRow, endRow)
+	return c
+}
+
+func (c *chunk) releaseSlices() {
+	for _, slice := range c.slices {
+		bufferpool.Put(slice)
+	}
+	clear(c.slices)
 }
 
 // fetchChunks writes the remaining rows in order. It runs fill ahead, for several chunks at a time,
@@ -50,8 +72,7 @@ func (t *transfer) fetchChunks(ctx context.Context, sourceCount int, fill func(c
 	go func() {
 		defer close(chunks)
 		for rowIndex := firstRow; rowIndex < rowCount; rowIndex += chunkRowCount {
-			next := &chunk{slices: make([][]byte, t.geometry.GetGroupCount()), done: make(chan struct{})}
-			next.ranges, next.size = t.listRanges(rowIndex, min(rowIndex+chunkRowCount, rowCount))
+			next := t.newChunk(rowIndex, min(rowIndex+chunkRowCount, rowCount))
 			if t.memory.Acquire(ctx, getWeight(next)) != nil {
 				return
 			}
@@ -70,9 +91,7 @@ func (t *transfer) fetchChunks(ctx context.Context, sourceCount int, fill func(c
 				cancel()
 			}
 		}
-		for _, slice := range next.slices {
-			bufferpool.Put(slice)
-		}
+		next.releaseSlices()
 		t.memory.Release(getWeight(next))
 	}
 	if err == nil && t.nextRow < t.geometry.GetRowCount() {
@@ -102,16 +121,52 @@ func (t *transfer) copyChunk(ctx context.Context, c *chunk) error {
 	return t.readSlice(ctx, c, t.groupIndex)
 }
 
-// decodeChunk reads k groups concurrently, replacing each that fails with another, and decodes.
+// decodeChunk computes the slices of the repair's targets from the other groups.
 func (t *transfer) decodeChunk(ctx context.Context, c *chunk) error {
 	required := make([]bool, len(c.slices))
 	required[t.groupIndex] = true
 	if t.Supplied != nil {
 		required[t.Supplied.GetGroupIndex()] = true
 	}
+	c.excluded = slices.Clone(required)
+	err := t.decodeSlices(ctx, c, required)
+	if err != nil && ctx.Err() == nil && slices.ContainsFunc(c.readErrors, transport.IsRangeError) {
+		return t.decodeRows(ctx, c, required)
+	}
+	return err
+}
+
+// decodeRows decodes each row of c alone, so that it may lose any two groups. The targets are sources too, since they may
+// be damaged in other rows only.
+func (t *transfer) decodeRows(ctx context.Context, c *chunk, required []bool) error {
+	c.releaseSlices()
+	for rowIndex := c.firstRow; rowIndex < c.endRow; rowIndex++ {
+		row := t.newChunk(rowIndex, rowIndex+1)
+		for _, err := range c.readErrors {
+			row.excluded = append(row.excluded, err != nil && !transport.IsRangeError(err))
+		}
+		err := t.decodeSlices(ctx, row, required)
+		for groupIndex, isRequired := range required {
+			c.readErrors[groupIndex] = cmp.Or(row.readErrors[groupIndex], c.readErrors[groupIndex])
+			if isRequired && rowIndex == c.firstRow {
+				c.slices[groupIndex] = bufferpool.Get(c.size)[:0]
+			}
+			if isRequired {
+				c.slices[groupIndex] = append(c.slices[groupIndex], row.slices[groupIndex]...)
+			}
+		}
+		row.releaseSlices()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// decodeSlices reads k groups concurrently, replacing each that fails with another, and decodes the required ones.
+func (t *transfer) decodeSlices(ctx context.Context, c *chunk, required []bool) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	c.excluded = slices.Clone(required)
 	var reading sync.WaitGroup
 	for range t.geometry.GetDataGroupCount() {
 		reading.Go(func() {
@@ -126,6 +181,7 @@ func (t *transfer) decodeChunk(ctx context.Context, c *chunk) error {
 				if err == nil {
 					return
 				} else if ctx.Err() == nil {
+					c.readErrors[groupIndex] = err
 					t.failures.Store(groupIndex, err)
 				}
 			}
@@ -136,7 +192,7 @@ func (t *transfer) decodeChunk(ctx context.Context, c *chunk) error {
 		return context.Cause(ctx)
 	}
 	for groupIndex, isRequired := range required {
-		if isRequired {
+		if isRequired && c.slices[groupIndex] == nil {
 			c.slices[groupIndex] = bufferpool.Get(c.size)[:0]
 		}
 	}
@@ -199,6 +255,9 @@ func (t *transfer) readSlice(ctx context.Context, c *chunk, groupIndex int) erro
 	buffer := bufferpool.Get(c.size)
 	if _, err := io.ReadFull(response, buffer); err != nil {
 		bufferpool.Put(buffer)
+		if ctx.Err() == nil {
+			return transport.RangeError{Cause: err} // A store can report a damaged row only by ending the response.
+		}
 		return err
 	}
 	c.slices[groupIndex] = buffer

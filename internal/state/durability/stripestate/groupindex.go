@@ -104,6 +104,11 @@ func (g IndexedGroup) IsReadable() bool {
 	return placement.IsStoreOnline(g.Site, g.Store) && g.isIntact()
 }
 
+// MayHaveReadableRows is IsReadable, except that it accepts a damaged group, of which a single row may be lost.
+func (g IndexedGroup) MayHaveReadableRows() bool {
+	return placement.IsStoreOnline(g.Site, g.Store) && g.CountDisks((*pb.StorageDisk).GetFailed) <= 1
+}
+
 func (g IndexedGroup) isIntact() bool {
 	return g.value[0]&damagedFlag == 0 && g.CountDisks((*pb.StorageDisk).GetFailed) <= 1
 }
