@@ -136,10 +136,15 @@ type ListOptions struct {
 	KeyOrder bool
 	// Linearizable makes the listing reflect every change that was committed before the call.
 	Linearizable bool
+	// RequiresScannedIndex is for a caller that deletes what the listing lacks. The call then fails with KindUnavailable
+	// until the collection's first scan, or the first after a restore, has ended.
+	RequiresScannedIndex bool
 	// At and SnapshotID select a snapshot, as for Fetch.
 	At         time.Time
 	SnapshotID uint64
 
+	// pin, if set, is shared by the calls that make one listing.
+	pin *fetch.VersionPin
 	// requiredRegion, if set, makes regionCheck receive the regions of each page before its entries, and the first failure.
 	requiredRegion string
 	regionCheck    *pb.RegionCheck
@@ -150,17 +155,18 @@ type ListOptions struct {
 var errStopped = errors.New("the caller stopped the iteration")
 
 // List yields the entries of target in byte order of their paths, in bounded memory. An error is
-// the last value. It has KindCorrupt if a project changes before its last entry has been read.
+// the last value. It has KindCorrupt if a project changes, or the metadata is restored, before the last entry has been
+// read. The current files of an unpublished collection give KindNotFound.
 func (c *Client) List(ctx context.Context, target Target, options ListOptions) iter.Seq2[Entry, error] {
 	if options.Recursive || options.KeyOrder {
 		return c.listInKeyOrder(ctx, target, options)
 	}
 	return func(yield func(Entry, error) bool) {
-		version := cmp.Or(options.Version, &ProjectVersion{})
+		version, pin := cmp.Or(options.Version, &ProjectVersion{}), &fetch.VersionPin{}
 		sorter := &pathSorter{resolvedPath: strings.TrimSuffix(options.StartAfter, "/")}
 		sorter.listKeys = func(startAfter string) iter.Seq2[Entry, error] {
 			keyOptions := options
-			keyOptions.StartAfter, keyOptions.Version = startAfter, version
+			keyOptions.StartAfter, keyOptions.Version, keyOptions.pin = startAfter, version, pin
 			return c.listInKeyOrder(ctx, target, keyOptions)
 		}
 		sorter.yieldEntries(yield)
@@ -172,9 +178,7 @@ func (c *Client) listInKeyOrder(ctx context.Context, target Target, options List
 		startAfter, skipFileCount, consistency := []byte(options.StartAfter), options.SkipFileCount, c.positions.getConsistency()
 		isSnapshot := !options.At.IsZero() || options.SnapshotID != 0
 		consistency.Linearizable = options.Linearizable || isSnapshot
-		pin := &fetch.VersionPin{Name: target.getTaggedName(), GetName: func(ctx context.Context) (*pb.NameInfo, error) {
-			return c.catalog.GetName(ctx, &pb.GetNameRequest{Name: target.getTaggedName(), Consistency: consistency})
-		}}
+		pin := cmp.Or(options.pin, &fetch.VersionPin{})
 		version := cmp.Or(options.Version, &ProjectVersion{})
 		if version.ProjectID != 0 {
 			pin.Version = &pb.ListingVersion{ProjectId: version.ProjectID, ItemVersion: version.ItemVersion}
@@ -185,6 +189,7 @@ func (c *Client) listInKeyOrder(ctx context.Context, target Target, options List
 				Recursive: options.Recursive, IncludeVersions: options.Versions, StartAfter: startAfter,
 				AtNs: toNanos(options.At), SnapshotId: toSnapshotID(options.SnapshotID), RequiredRegion: options.requiredRegion,
 				IncludeLinkTargets: options.includesLinkTargets, Prefilter: options.Prefilter.toMessage(), SkipFileCount: skipFileCount,
+				RequiresScannedIndex: options.RequiresScannedIndex,
 			})
 		}
 		visit := func(page *pb.ListPage) error {

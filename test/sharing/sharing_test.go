@@ -89,7 +89,7 @@ func TestDurableVersionsStayListedGrantableAndRestorable(t *testing.T) {
 	// Unpublishing stops the origin, and keeps the originals and every durable version.
 	s.RunAsUser(t, owner, "unpublish", "data")
 	require.FileExists(t, filepath.Join(s.root, "kept.csv"))
-	require.Empty(t, s.listEntries(owner, "ls", "-r", "data:"))
+	s.requireExit(3, owner, "ls", "-r", "data:")
 	s.requireExit(5, reader, "fetch", "study:", t.TempDir(), "--source", "origin")
 	s.requireContent("kept", reader, "study:data/kept.csv")
 	output := t.TempDir()

@@ -63,14 +63,16 @@ func applyChanges(tx kv.Writer, entry kv.LogEntry, changes *pb.IndexChanges) err
 	if err := advanceMoveCount(tx, &state, changes.CollectionId, changes.MoveCount); err != nil {
 		return err
 	}
-	if err := advanceIncarnation(tx, &state, changes.CollectionId, changes.Incarnation); err != nil {
+	if err := advanceIncarnation(tx, entry, &state, changes.CollectionId, changes.Incarnation); err != nil {
 		return err
 	}
 	if err := storeLastHashes(tx, entry, changes); err != nil {
 		return err
 	}
+	hasDeletion := false
 	err = ScanChanges(changes.PackedChanges, entryPrefix, func(key, value []byte) error {
 		if len(value) == 0 {
+			hasDeletion = true
 			return tx.Delete(key)
 		}
 		return tx.Set(key, value)
@@ -79,6 +81,9 @@ func applyChanges(tx kv.Writer, entry kv.LogEntry, changes *pb.IndexChanges) err
 		return err
 	}
 	if err := storeBatchLinks(tx, entry, changes); err != nil {
+		return err
+	}
+	if err := recordScanState(tx, entry, changes, hasDeletion); err != nil {
 		return err
 	}
 	state.LastBatchEpoch, state.LastBatchSequence = changes.Epoch, changes.Sequence
@@ -95,7 +100,7 @@ func checkChange(key, value []byte) error {
 	return nil
 }
 
-func clearCollection(tx kv.Writer, target *pb.IndexIncarnation) error {
+func clearCollection(tx kv.Writer, entry kv.LogEntry, target *pb.IndexIncarnation) error {
 	// The command that raised the move count had at least this incarnation.
 	if moveCount, err := getMoveCount(tx, target.CollectionId); err != nil || target.MoveCount < moveCount {
 		return err
@@ -108,7 +113,7 @@ func clearCollection(tx kv.Writer, target *pb.IndexIncarnation) error {
 	if err := advanceMoveCount(tx, &state, target.CollectionId, target.MoveCount); err != nil {
 		return err
 	}
-	if err := advanceIncarnation(tx, &state, target.CollectionId, target.Incarnation); err != nil {
+	if err := advanceIncarnation(tx, entry, &state, target.CollectionId, target.Incarnation); err != nil {
 		return err
 	}
 	return kv.SetMessage(tx, key, &state)
@@ -128,11 +133,14 @@ func GetIncarnation(reader kv.Reader, collection *pb.Collection) (uint64, error)
 
 // advanceIncarnation deletes a collection's entries and updates state if incarnation is later than
 // the one in state. A delayed command therefore never deletes newer entries.
-func advanceIncarnation(tx kv.Writer, state *pb.IndexPublisherState, collectionID, incarnation uint64) error {
+func advanceIncarnation(tx kv.Writer, entry kv.LogEntry, state *pb.IndexPublisherState, collectionID, incarnation uint64) error {
 	if incarnation <= state.Incarnations[collectionID] {
 		return nil
 	}
 	setIncarnation(state, collectionID, incarnation)
+	if err := requireScan(tx, entry, collectionID, pb.PendingScan_PENDING_SCAN_EMPTIED); err != nil {
+		return err
+	}
 	entryPrefix := makeKey(prefixEntry, collectionID)
 	return tx.DeleteRange(entryPrefix, kv.GetPrefixEnd(entryPrefix))
 }

@@ -17,15 +17,17 @@ import (
 
 // Key prefixes. Integers are 8 bytes, big-endian.
 const (
-	prefixEntry      = 'e' // collection ID, path -> packed version
-	prefixLastHash   = 'h' // collection ID, path -> hash
-	prefixItem       = 'i' // project ID, collection ID, path, 0x00, stage ID -> packed version, or empty for a tombstone
-	prefixLinkTarget = 'l' // collection ID, hash of the link -> IndexLinkRecord
-	prefixLinkMark   = 'L' // collection ID -> the varint of GetLinkMark, or empty
-	prefixMoveCount  = 'm' // collection ID -> varint
-	prefixPublisher  = 'p' // publisher ID -> IndexPublisherState
-	prefixPruneMark  = 'q' // project ID, collection ID -> IndexPruneMark
-	prefixPruned     = 'Q' // project ID -> varint, the highest IndexPruning.project_version since the last restore
+	prefixDeletionIndex = 'D' // collection ID -> the varint of GetDeletionIndex
+	prefixPendingScan   = 'S' // collection ID -> varint, a PendingScan
+	prefixEntry         = 'e' // collection ID, path -> packed version
+	prefixLastHash      = 'h' // collection ID, path -> hash
+	prefixItem          = 'i' // project ID, collection ID, path, 0x00, stage ID -> packed version, or empty for a tombstone
+	prefixLinkTarget    = 'l' // collection ID, hash of the link -> IndexLinkRecord
+	prefixLinkMark      = 'L' // collection ID -> the varint of GetLinkMark, or empty
+	prefixMoveCount     = 'm' // collection ID -> varint
+	prefixPublisher     = 'p' // publisher ID -> IndexPublisherState
+	prefixPruneMark     = 'q' // project ID, collection ID -> IndexPruneMark
+	prefixPruned        = 'Q' // project ID -> varint, the highest IndexPruning.project_version since the last restore
 )
 
 // keyCapacity fits most keys without reallocation.
@@ -51,7 +53,7 @@ func Apply(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
 	case *pb.IndexCommand_ApplyChanges:
 		return nil, applyChanges(tx, entry, variant.ApplyChanges)
 	case *pb.IndexCommand_ClearCollection:
-		return nil, clearCollection(tx, variant.ClearCollection)
+		return nil, clearCollection(tx, entry, variant.ClearCollection)
 	case *pb.IndexCommand_StageItems:
 		return stageItems(tx, entry, variant.StageItems)
 	case *pb.IndexCommand_PruneItems:

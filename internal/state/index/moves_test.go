@@ -23,7 +23,7 @@ func TestMoveKeepsTheEntriesAndFencesLateCommands(t *testing.T) {
 		}
 		requireIncarnation()
 		clearEntries := func(publisherID, incarnation, moveCount uint64) {
-			require.NoError(t, clearCollection(shard.state, &pb.IndexIncarnation{
+			require.NoError(t, clearCollection(shard.state, kv.LogEntry{}, &pb.IndexIncarnation{
 				CollectionId: testCollectionID, PublisherId: publisherID, Incarnation: incarnation, MoveCount: moveCount,
 			}))
 		}

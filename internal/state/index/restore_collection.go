@@ -18,7 +18,8 @@ func AlignRestoredCollection(tx kv.Writer, entry kv.LogEntry, collection *pb.Col
 	wasAhead, fenceError := lowerFences(tx, collection)
 	key, state := makeKey(prefixPublisher, collection.PublisherId), &pb.IndexPublisherState{}
 	_, err := kv.GetMessage(tx, key, state)
-	if err := errors.Join(err, deletionError, fenceError); err != nil || !hasDeleted && !wasAhead {
+	scanError := requireScan(tx, entry, collection.Id, pb.PendingScan_PENDING_SCAN_RESTORED)
+	if err := errors.Join(err, deletionError, fenceError, scanError); err != nil || !hasDeleted && !wasAhead {
 		return err
 	}
 	// This counts as a batch of another process, so that the agent does not take its stat cache for the index.

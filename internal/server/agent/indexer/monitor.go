@@ -44,8 +44,9 @@ type monitor struct {
 	rescanRequests chan struct{}
 	// verificationRequests holds a token when files have been deferred.
 	verificationRequests chan struct{}
-	cancelRound          atomic.Pointer[context.CancelFunc]
-	logLimiter           *rate.Limiter
+	// cancelRound and cancelPendingScan end the updates that hold the lock.
+	cancelRound, cancelPendingScan atomic.Pointer[context.CancelFunc]
+	logLimiter                     *rate.Limiter
 }
 
 // UpdateMonitor implements Observer.
@@ -121,8 +122,10 @@ func addToken(requests chan<- struct{}) {
 // InterruptMonitor makes way for a command. The paths of the monitor's round return to its queue.
 func (u *Updater) InterruptMonitor() {
 	if m := u.Indexer.getMonitor(u.Name); m != nil {
-		if cancel := m.cancelRound.Load(); cancel != nil {
-			(*cancel)()
+		for _, cancel := range []*context.CancelFunc{m.cancelRound.Load(), m.cancelPendingScan.Load()} {
+			if cancel != nil {
+				(*cancel)()
+			}
 		}
 	}
 }
@@ -162,15 +165,7 @@ func (m *monitor) runRound(ctx context.Context, targets map[string]scan.Scope) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	m.cancelRound.Store(&cancel)
-	err := m.RunExclusive(ctx, func(current *collections.Epoch) error {
-		if err := ctx.Err(); err != nil { // The new epoch may have shown that the collection is unpublished.
-			return err
-		}
-		update := m.newUpdate(current, targets)
-		update.Job.QuietPeriod, update.Job.ByteLimiter = changequeue.QuietPeriod, m.Indexer.hashLimiter
-		_, err := m.UpdateIndex(ctx, update)
-		return err
-	})
+	err := m.RunExclusive(ctx, func(current *collections.Epoch) error { return m.indexTargets(ctx, current, targets) })
 	switch {
 	case err == nil:
 		return
@@ -185,6 +180,20 @@ func (m *monitor) runRound(ctx context.Context, targets map[string]scan.Scope) {
 	}
 }
 
+// indexTargets runs within RunExclusive.
+func (m *monitor) indexTargets(ctx context.Context, current *collections.Epoch, targets map[string]scan.Scope) error {
+	if err := ctx.Err(); err != nil { // The new epoch may have shown that the collection is unpublished.
+		return err
+	}
+	update := m.newUpdate(current, targets)
+	update.Job.QuietPeriod, update.Job.ByteLimiter = changequeue.QuietPeriod, m.Indexer.hashLimiter
+	if coversCollection(targets) {
+		update.Job.ReportDeferral = nil // The index counts as complete after this update.
+	}
+	_, err := m.UpdateIndex(ctx, update)
+	return err
+}
+
 func (m *monitor) runScheduledScans(ctx context.Context, delay time.Duration) {
 	for {
 		select {
@@ -194,9 +203,15 @@ func (m *monitor) runScheduledScans(ctx context.Context, delay time.Duration) {
 			return
 		}
 		delay = m.Indexer.runtime.Config.GetRescanInterval()
-		if err := m.detectChanges(ctx); err != nil && ctx.Err() == nil {
-			m.reportFailure("", err)
-			delay = min(delay, rescanRetryDelay)
+		pendingScanErr := make(chan error, 1)
+		go func() { pendingScanErr <- m.runPendingScan(ctx) }()
+		for _, err := range []error{m.detectChanges(ctx), <-pendingScanErr} {
+			if errors.Is(err, collections.ErrSuspended) || errors.Is(err, context.Canceled) {
+				delay = min(delay, pendingScanRetryDelay)
+			} else if err != nil && ctx.Err() == nil {
+				m.reportFailure("", err)
+				delay = min(delay, rescanRetryDelay)
+			}
 		}
 	}
 }

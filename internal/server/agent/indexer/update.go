@@ -69,6 +69,8 @@ type Updater struct {
 	lock chan struct{}
 	// monitor is nil while the collection is not published. indexer.mutex guards it.
 	monitor *monitor
+	// completedScan identifies the index for which a batch has reported the end of a whole scan. lock guards it.
+	completedScan indexIdentity
 }
 
 // Update describes a scan whose differences go to the index.
@@ -256,6 +258,9 @@ func (u *Updater) UpdateIndex(ctx context.Context, update Update) (*pb.Position,
 	}
 	session := update.Epoch.Session
 	batches := &batcher{updater: u, epoch: update.Epoch, collection: update.Collection, confirmation: update.Confirmation}
+	if update.IsIndexEmpty {
+		batches.scanPhase = pb.ScanPhase_SCAN_PHASE_FILLING
+	}
 	job.Submit = func(ctx context.Context, changes []statcache.Change) error {
 		if update.ObserveChanges != nil {
 			update.ObserveChanges(changes)
@@ -279,15 +284,23 @@ func (u *Updater) UpdateIndex(ctx context.Context, update Update) (*pb.Position,
 	stopTimer := timing.RepeatInBackground(batchDelay, func() { _ = batches.sendPending(ctx) })
 	scanErr := job.Tasks.RunTask(ctx, scanPaths)
 	stopTimer()
-	if err := batches.sendPending(ctx); err != nil {
+	if scanErr == nil && update.LargeFiles != nil && !update.LargeFiles.isEmpty() {
+		scanErr = errLargeFiles
+	}
+	sendLast := batches.sendPending
+	completesScan := scanErr == nil && u.mayCompletePendingScan(update)
+	if completesScan {
+		sendLast = batches.sendCompletion
+	}
+	if err := sendLast(ctx); err != nil {
 		return nil, err
 	}
 	position, err := session.Flush(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if scanErr == nil && update.LargeFiles != nil && !update.LargeFiles.isEmpty() {
-		return position, errLargeFiles
+	if completesScan {
+		u.completedScan = getIndexIdentity(update)
 	}
 	return position, scanErr
 }
@@ -321,6 +334,8 @@ type batcher struct {
 	builder publisher.Builder
 	// changes is the content of builder, for the cache.
 	changes []statcache.Change
+	// scanPhase is that of the next batch.
+	scanPhase pb.ScanPhase
 	// err is the first error of Send, after which changes have been lost.
 	err error
 }
@@ -357,7 +372,7 @@ func (b *batcher) sendPending(ctx context.Context) error {
 func (b *batcher) sendBatch(ctx context.Context) error {
 	batch, changes := b.builder.TakeBatch(b.collection.Id), b.changes
 	batch.Incarnation, batch.MoveCount, b.changes = new(b.collection.Incarnation), b.collection.MoveCount, nil
-	batch.ConfirmedAccessIndex = b.confirmation.getAccessIndex()
+	batch.ConfirmedAccessIndex, batch.ScanPhase = b.confirmation.getAccessIndex(), new(b.scanPhase)
 	if b.err == nil {
 		b.err = b.epoch.Session.Send(ctx, batch, func() { b.storeBatch(batch, changes) })
 	}

@@ -62,7 +62,10 @@ func TestDurableVersionOutlivesItsSource(t *testing.T) {
 	_, err = f.ResolveFetch(catalogtest.Alice, &pb.ResolveFetchRequest{Name: "data"})
 	catalogtest.RequireCode(t, errcode.NotFound, err)
 	require.Equal(t, id, f.RegisterCollection("data"))
-	f.RequireListing(catalogtest.Alice, &pb.ListRequest{Name: "data"})
+	_, err = f.ListEntries(catalogtest.Alice, &pb.ListRequest{Name: "data"})
+	catalogtest.RequireCode(t, errcode.Unavailable, err)
+	f.PublishFiles(catalogtest.NewFile(id, "new", 4))
+	f.RequireListing(catalogtest.Alice, &pb.ListRequest{Name: "data"}, "new=4")
 }
 
 func TestRetriesTakeEffectOnce(t *testing.T) {

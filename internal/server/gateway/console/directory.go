@@ -118,6 +118,9 @@ func showDirectory(ctx context.Context, e *exchange) (err error) {
 	if view.Header, err = e.loadHeader(ctx, "browse"); err != nil {
 		return err
 	}
+	if view.Header.isUnpublished && view.Header.IsOwner && view.SnapshotID == 0 {
+		view.IncludesDeleted = true // It has only durable copies.
+	}
 	if view.IncludesDeleted && view.Header.IsProject {
 		return errcode.New(errcode.Invalid, "project %q has no deleted files; its tags have earlier versions", view.Name)
 	}

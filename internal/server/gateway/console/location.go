@@ -120,7 +120,8 @@ type nameHeader struct {
 	Tab                                   string
 	IsProject, IsGroup, IsFrozen, IsOwner bool
 	// IsHidden is set for a listed project on which the viewer has no grant.
-	IsHidden bool
+	IsHidden      bool
+	isUnpublished bool
 	// The rest describes a project.
 	Version, ItemVersion uint64
 	HasSeveralOwners     bool
@@ -150,7 +151,7 @@ func (e *exchange) loadHeader(ctx context.Context, tab string) (nameHeader, erro
 		}
 		header.HasSeveralOwners = len(header.ownedCollections) < len(info.Collections)
 	} else if collections := info.GetCollections(); len(collections) > 0 {
-		header.Owner = collections[0].Owner
+		header.Owner, header.isUnpublished = collections[0].Owner, collections[0].Unpublished
 	}
 	header.IsOwner = header.Owner == e.viewer.GetUser()
 	return header, err

@@ -204,6 +204,7 @@ func (c *call) readPage(query listQuery) (page listPage, _ error) {
 	start = strings.TrimRight(start[:min(len(start), names.MaxPathSize)], "/")
 	options := client.ListOptions{
 		Recursive: query.delimiter != "/", StartAfter: start, KeyOrder: true, Linearizable: true, Version: &page.version,
+		RequiresScannedIndex: true, // A client may be `aws s3 sync --delete`.
 	}
 	page.lastItem, page.version = query.after, query.version
 	for entry, err := range c.user.List(ctx, directory, options) {

@@ -35,6 +35,7 @@ func sendFetchPages(ctx context.Context, r *view.Request, message *pb.ResolveFet
 	listQuery := &Query{Path: message.Path, StartAfter: message.StartAfter, Recursive: true, includeExtents: true, AtNanos: message.AtNs}
 	listQuery.IncludeParents, listQuery.selectedPaths = message.IncludeParentDirectories, message.SelectedPaths
 	listQuery.Version, listQuery.SnapshotID, listQuery.includesCopyState = message.Version, message.SnapshotId, message.IncludesCopyState
+	listQuery.requiresScannedIndex = message.RequiresScannedIndex
 	isAudited, lowestKeyID := false, uint64(math.MaxUint64)
 	return ScanPages(ctx, r, message.Name, &pb.Consistency{Linearizable: true}, listQuery, func(resolved *view.Resolution, _ []raftgroup.ID, result *Page) error {
 		if message.RequiresRegularFile && len(result.Entries) > 0 && !isRegularFileAt(result.Entries[0], message.Path) {
@@ -65,7 +66,7 @@ func sendFetchPages(ctx context.Context, r *view.Request, message *pb.ResolveFet
 			if err := addKeyEpochs(r.Core, fetchPage, lowestKeyID); err != nil {
 				return err
 			}
-			fetchPage.Version = listQuery.Version
+			fetchPage.Version, fetchPage.MayMissRenames = listQuery.Version, result.mayMissRenames
 			if err := send(fetchPage); err != nil {
 				return err
 			}

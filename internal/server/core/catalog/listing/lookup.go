@@ -2,6 +2,7 @@ package listing
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 
@@ -45,6 +46,9 @@ func getName(ctx context.Context, r *view.Request, message *pb.GetNameRequest) (
 	}
 	if err == nil && message.ListsWithheld {
 		err = linktargets.ListWithheld(ctx, r, resolved, info)
+	}
+	if err == nil && message.ChecksScan && resolved.Project == nil {
+		info.AwaitsScan, err = hasPendingScan(ctx, r, resolved.Collection, message.Consistency)
 	}
 	return info, err
 }
@@ -105,7 +109,8 @@ func StatPath(ctx context.Context, r *view.Request, message *pb.StatRequest) (*p
 		return nil, err
 	}
 	if entry == nil {
-		return nil, explainAbsence(r, resolved, &Query{Path: message.Path})
+		absent := &Query{Path: message.Path}
+		return nil, cmp.Or(absent.requireWholeIndex(r.Core, resolved), explainAbsence(r, resolved, absent))
 	}
 	return &pb.StatResponse{Entry: entry, StalenessNs: r.GetStalenessNanos(groups)}, nil
 }
@@ -157,6 +162,7 @@ func listEntries(ctx context.Context, r *view.Request, message *pb.ListRequest, 
 	listQuery := &Query{Path: message.Path, StartAfter: message.StartAfter, Recursive: message.Recursive, IncludeVersions: message.IncludeVersions, isForProtect: message.IsForProtect}
 	listQuery.IncludeParents = message.IncludeParentDirectories && message.Recursive
 	listQuery.Version, listQuery.AtNanos, listQuery.SnapshotID = message.Version, message.AtNs, message.SnapshotId
+	listQuery.requiresScannedIndex = message.RequiresScannedIndex
 	if message.Recursive {
 		listQuery.prefilter, listQuery.baselineID = newPrefilter(message.Prefilter), message.BaselineSnapshotId
 		listQuery.skipFileCount = message.SkipFileCount

@@ -54,6 +54,8 @@ type Query struct {
 	baselineID *uint64
 	// skipFileCount is what remains of pb.ListRequest.skip_file_count.
 	skipFileCount uint64
+	// requiresScannedIndex is that of pb.ListRequest.
+	requiresScannedIndex bool
 	// MaxPathCount is maxPagePathCount if it is 0.
 	MaxPathCount int
 	// Version is that of the earlier pages, and nil before the first.
@@ -69,6 +71,8 @@ type Page struct {
 	IsFull bool
 
 	pathCount, omittedCount, estimatedBytes int
+	// mayMissRenames is that of pb.FetchPage.
+	mayMissRenames bool
 }
 
 func newDirectoryEntry(path []byte) *pb.Entry {
@@ -250,7 +254,7 @@ func (q *Query) pinVersion(resolved *view.Resolution) error {
 	return nil
 }
 
-// pinSource fixes the project version or the snapshot that q reads, and returns an error unless the caller may read it.
+// pinSource fixes the project version, the publication or the snapshot that q reads, and returns an error unless the caller may read it.
 func (q *Query) pinSource(r *view.Request, resolved *view.Resolution) error {
 	if resolved.Project != nil && q.SelectsSnapshot() {
 		return newProjectTimeError(r.Core, resolved.Project)
@@ -266,12 +270,17 @@ func (q *Query) pinSource(r *view.Request, resolved *view.Resolution) error {
 	if err := q.pinVersion(resolved); err != nil {
 		return err
 	}
+	if resolved.Project == nil {
+		if err := q.pinCollection(r.Core, resolved.Collection); err != nil {
+			return err
+		}
+	}
 	return PinSnapshot(r.Core, resolved, q)
 }
 
 // ScanPages visits the non-empty pages of query, and keeps query.startAfter current. It resolves
-// name for each page, so a revocation or another project version ends a listing, and a slow reader
-// pins no storage.
+// name for each page, so a revocation, an unpublication, a restore or another project version fails a listing, and a slow
+// reader pins no storage.
 func ScanPages(ctx context.Context, r *view.Request, name string, consistency *pb.Consistency, query *Query,
 	visit func(resolved *view.Resolution, groups []raftgroup.ID, result *Page) error,
 ) error {
@@ -284,15 +293,13 @@ func ScanPages(ctx context.Context, r *view.Request, name string, consistency *p
 		if err != nil {
 			return err
 		}
-		if err := query.pinSource(r, resolved); err != nil {
-			return err
-		}
-		result, err := ReadPage(r.Core, resolved, query)
+		result, err := readCheckedPage(r, resolved, query)
 		if err != nil {
 			return err
 		}
 		isMatched = isMatched || result.hasMatch() || result.omittedCount > 0 || query.baselineID != nil
-		if len(result.Entries) > 0 && (isMatched || result.IsFull) || result.omittedCount > 0 || query.baselineID != nil {
+		if len(result.Entries) > 0 && (isMatched || result.IsFull) || result.omittedCount > 0 || query.baselineID != nil ||
+			isMatched && result.mayMissRenames {
 			if err := visit(resolved, groups, result); err != nil {
 				return err
 			}

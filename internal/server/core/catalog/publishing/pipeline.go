@@ -143,6 +143,9 @@ func prepareBatch(ctx context.Context, r *view.Request, message *pb.ChangeBatch)
 		if r.StoresLinkTargets(collection) {
 			changes.LinkTargets = message.LinkTargets
 		}
+		if r.Replica.GetVersion(raftgroup.GetIndexID(shard)) >= version.V5 {
+			changes.ScanPhase = *cmp.Or(message.ScanPhase, pb.ScanPhase_SCAN_PHASE_COMPLETE.Enum())
+		}
 		return nil
 	})
 	if err == nil && r.Replica.GetVersion(raftgroup.GetIndexID(shard)) >= version.V5 {

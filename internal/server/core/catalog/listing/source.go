@@ -1,0 +1,133 @@
+package listing
+
+import (
+	"context"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
+	"github.com/fedstore/fedstore/internal/state/index"
+)
+
+// The end of a listing claims that the collection has no further file. This file has the conditions of that claim: all
+// pages are of one publication in one history, and a scan has filled its index.
+
+// pinCollection sets q.Version.Collection at the first page, and later fails if a restore or an unpublication has followed that.
+func (q *Query) pinCollection(core *view.Core, collection *pb.Collection) error {
+	accessIndex, expected := core.Replica.GetAppliedIndex(raftgroup.Access), q.Version.Collection
+	switch {
+	case expected == nil:
+		deletionIndex, err := getDeletionIndex(core, collection)
+		q.Version.Collection = &pb.CollectionVersion{
+			Id: collection.Id, Incarnation: collection.Incarnation, AccessIndex: accessIndex, DeletionIndex: deletionIndex,
+		}
+		return err
+	case expected.Id != collection.Id || !raftgroup.IsSameHistory(expected.AccessIndex, accessIndex):
+		return errcode.New(errcode.VersionChanged, "the metadata was restored while collection %q was read", collection.Name)
+	case q.SelectsSnapshot() || expected.Incarnation == collection.Incarnation:
+		return nil
+	case expected.Incarnation > collection.Incarnation:
+		return errcode.New(errcode.Unavailable, "the replica has incarnation %d of collection %q, expected %d",
+			collection.Incarnation, collection.Name, expected.Incarnation)
+	}
+	return errcode.New(errcode.VersionChanged, "collection %q was unpublished while it was read", collection.Name)
+}
+
+// getDeletionIndex returns pb.CollectionVersion.deletion_index.
+func getDeletionIndex(core *view.Core, collection *pb.Collection) (uint64, error) {
+	if group := raftgroup.GetIndexID(collection.Shard); core.Replica.GetVersion(group) < version.V5 {
+		return core.Replica.GetAppliedIndex(group), nil
+	}
+	return index.GetDeletionIndex(core.GetShardReader(collection), collection.Id)
+}
+
+// mayMissRenames reports whether the collection of a query for a mirror may have lost an entry since the first page.
+func (q *Query) mayMissRenames(core *view.Core, resolved *view.Resolution) (bool, error) {
+	if !q.requiresScannedIndex || resolved.Project != nil || q.SelectsSnapshot() {
+		return false, nil
+	}
+	deletionIndex, err := getDeletionIndex(core, resolved.Collection)
+	return deletionIndex != q.Version.Collection.DeletionIndex, err
+}
+
+// requirePublished fails if q selects the current files of an unpublished collection. An agent lists the index itself.
+func (q *Query) requirePublished(r *view.Request, resolved *view.Resolution) error {
+	if !resolved.Collection.GetUnpublished() || resolved.IsForAgent || q.SelectsSnapshot() || q.IncludeVersions {
+		return nil
+	}
+	if err := explainAbsence(r, resolved, &Query{Path: q.Path, includeExtents: true}); err != nil {
+		return err
+	}
+	return errcode.New(errcode.NotFound, "%q is no longer published", resolved.Name+":"+string(q.Path))
+}
+
+// requireWholeIndex fails if the index that q reads may lack files of the collection. The shard may change at any time, so it
+// precedes and follows each read.
+func (q *Query) requireWholeIndex(core *view.Core, resolved *view.Resolution) error {
+	collection := resolved.Collection
+	if collection == nil || collection.Unpublished || q.SelectsSnapshot() {
+		return nil
+	}
+	incarnation, err := index.GetIncarnation(core.GetShardReader(collection), collection)
+	switch {
+	case err != nil:
+		return err
+	case incarnation > collection.Incarnation:
+		return errcode.New(errcode.Unavailable, "the index of collection %q has incarnation %d, expected %d: it is being unpublished",
+			collection.Name, incarnation, collection.Incarnation)
+	case resolved.IsForAgent || q.IncludeVersions:
+		return nil // The scan needs the first, and the recovery of durable copies the second.
+	}
+	if !q.requiresScannedIndex && collection.Incarnation == 0 {
+		return nil
+	}
+	pending, err := index.FindPendingScan(core.GetShardReader(collection), collection)
+	const remedy = "wait for its agent, or have its owner run 'fedstore publish'"
+	switch {
+	case err != nil:
+		return err
+	case pending == pb.PendingScan_PENDING_SCAN_EMPTIED:
+		return errcode.New(errcode.Unavailable, "collection %q has not been scanned since it was published again: %s", collection.Name, remedy)
+	case !q.requiresScannedIndex:
+		return nil // Its origin may be gone for good, and its files must still be found.
+	case pending == pb.PendingScan_PENDING_SCAN_CREATED:
+		return errcode.New(errcode.Unavailable, "the first scan of collection %q has not ended: %s", collection.Name, remedy)
+	case pending == pb.PendingScan_PENDING_SCAN_RESTORED:
+		return errcode.New(errcode.Unavailable, "collection %q has not been scanned since the metadata was restored, so its index may "+
+			"be outdated: have its owner run 'fedstore restore confirm' and 'fedstore publish', or use 'fedstore fetch' without --mirror",
+			collection.Name)
+	}
+	return nil
+}
+
+// hasPendingScan returns pb.NameInfo.awaits_scan.
+func hasPendingScan(ctx context.Context, r *view.Request, collection *pb.Collection, consistency *pb.Consistency) (bool, error) {
+	if err := r.ApplyConsistency(ctx, consistency, raftgroup.GetIndexID(collection.Shard)); err != nil {
+		return false, err
+	}
+	pending, err := index.FindPendingScan(r.GetShardReader(collection), collection)
+	return pending != pb.PendingScan_PENDING_SCAN_NONE, err
+}
+
+// readCheckedPage is ReadPage for a reader that takes the last page for the end of the name.
+func readCheckedPage(r *view.Request, resolved *view.Resolution, query *Query) (*Page, error) {
+	if err := query.requirePublished(r, resolved); err != nil {
+		return nil, err
+	}
+	if err := query.pinSource(r, resolved); err != nil {
+		return nil, err
+	}
+	if err := query.requireWholeIndex(r.Core, resolved); err != nil {
+		return nil, err
+	}
+	result, err := ReadPage(r.Core, resolved, query)
+	if err != nil {
+		return nil, err
+	}
+	if result.mayMissRenames, err = query.mayMissRenames(r.Core, resolved); err != nil {
+		return nil, err
+	}
+	return result, query.requireWholeIndex(r.Core, resolved)
+}

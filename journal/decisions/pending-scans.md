@@ -1,0 +1,36 @@
+# A listing's end proves an absence only after a whole scan
+
+**Problem.** Mirrors and `aws s3 sync --delete` delete what a listing lacks. Eight reproductions showed listings that ended
+regularly although the index was emptied, half filled, restored or changed between two pages.
+
+## Where the state is
+
+| Option | Result |
+|---|---|
+| A flag of the collection in `access` | Not built. It needs a new command, and one more commit after each first scan |
+| The log index of the last whole scan, compared with the history | Not built. Collections of earlier releases have none, and would look unscanned |
+| **A key in the shard while a scan is pending** | Chosen. The scan's last batch deletes it, and earlier state needs no migration |
+
+Each batch of an earlier agent counts as the last one, since its collections could otherwise never be listed again. An agent reports
+the end once for each epoch and incarnation, so a repeated `publish` sends no further batch. Before a scheduled scan it asks whether one is
+pending, because its rounds cannot tell when a scan has ended. A scan that fails for single files still ends it: one unreadable
+file must not hide a collection.
+
+## Who is refused
+
+| The index | Refused | Why not more |
+|---|---|---|
+| Is unpublished, or is being filled again | Every listing of current files | Snapshots and `ls --versions` are the way to the durable copies |
+| Is being filled for the first time | Mirrors and S3 listings | A first scan can take days, and `ls` has every file that was published before it |
+| Was restored | Mirrors and S3 listings | The origin may be gone for good, and `fetch` must then still restore its files |
+
+## Renames during a listing
+
+A listing can miss both paths of a renamed file only if the old one is deleted while it runs. So the shard records the last batch
+with a deletion, and a mirror lists again if that has changed. Additions and modifications cost nothing.
+
+| Option for a collection that never stops deleting | Result |
+|---|---|
+| Fail | Not built. It could never be mirrored |
+| Hold one view of the shard for the listing | Not built. A slow reader would pin storage for hours, and could not resume at another core |
+| **After four listings, delete only what all lacked** | Chosen. A file is missed only if a rename passes each of the four |
