@@ -3,6 +3,7 @@ package fetch
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -79,8 +80,10 @@ type directoryFetch struct {
 	// originals is used only by the goroutine that reads the listing.
 	originals    originalTable
 	hasBaseEntry bool
-	// hasFailedTransfer is set once an entry has failed for another cause than what the reader has at its path.
+	// hasFailedTransfer is set once an entry has failed for another cause than the reader's edit of a mirrored file.
 	hasFailedTransfer atomic.Bool
+	// mayMissRenames is set once a page has had that field. isLastListing is set if no recheck can follow.
+	mayMissRenames, isLastListing bool
 	// withdrawalVersion is that of a mirror's project before the listing, or 0.
 	withdrawalVersion uint64
 }
@@ -100,7 +103,7 @@ func (e *Engine) FetchDirectory(ctx context.Context, request DirectoryRequest) (
 				tables: &tableCache{},
 			},
 			request: request, output: output, filter: request.Subset.NewFilter(),
-			active: semaphore.NewWeighted(maxActiveWeight),
+			active: semaphore.NewWeighted(maxActiveWeight), isLastListing: recheckCount == maxRecheckCount,
 		}
 		if request.ReportFallback != nil {
 			d.reportFallback = func(err error) { fallbackOnce.Do(func() { request.ReportFallback(err) }) }
@@ -111,7 +114,7 @@ func (e *Engine) FetchDirectory(ctx context.Context, request DirectoryRequest) (
 			}
 		}
 		output = d.output
-		canRetry := isSuperseded(err)
+		canRetry := isSuperseded(err) || errors.Is(err, errMayMissRenames)
 		if destination.IsFull(err) && d.tree != nil {
 			canRetry, err = d.reclaimSpace(ctx, err)
 		}
@@ -150,7 +153,7 @@ func (d *directoryFetch) fetchVersion(ctx context.Context) error {
 	d.next = d.newJob(nil)
 	d.endPreconnect = d.preconnectSessions(ctx)
 	defer d.endPreconnect()
-	err := d.listPages(ctx, d.timeout, &pb.ResolveFetchRequest{IncludeParentDirectories: true},
+	err := d.listPages(ctx, d.timeout, &pb.ResolveFetchRequest{IncludeParentDirectories: true, RequiresScannedIndex: d.request.Mirror},
 		func(page *pb.FetchPage) error { return d.addPage(ctx, page) })
 	if err == nil {
 		err = d.filter.EndListing(d.reportPathFailure)
@@ -190,7 +193,7 @@ func (d *directoryFetch) fetchVersion(ctx context.Context) error {
 
 func (d *directoryFetch) openOutput(isProject bool) (err error) {
 	if d.output != nil && d.tree == nil && d.request.Mirror {
-		return d.output.Mirror.CheckSource(getMirrorSource(d.pin)) // A recheck may find another project with the name.
+		return d.output.Mirror.CheckSource(d.getMirrorSource()) // A recheck may find another project with the name.
 	}
 	if d.output == nil {
 		options := destination.Options{
@@ -198,7 +201,7 @@ func (d *directoryFetch) openOutput(isProject bool) (err error) {
 			LockTimeout: d.timeout, Progress: d.progress,
 		}
 		if d.request.Mirror {
-			options.MirroredSource = getMirrorSource(d.pin)
+			options.MirroredSource = new(d.getMirrorSource())
 		}
 		d.output, err = destination.Open(d.request.OutputDirectory, options)
 		if err == nil && d.source == SourceDurable {
@@ -257,6 +260,7 @@ func indexPage(page *pb.FetchPage) (map[uint64]*pb.Collection, map[uint64]*pb.St
 }
 
 func (d *directoryFetch) addPage(ctx context.Context, page *pb.FetchPage) error {
+	d.mayMissRenames = d.mayMissRenames || page.GetMayMissRenames()
 	entries := d.filter.selectEntries(page.GetEntries())
 	if len(entries) == 0 {
 		return nil

@@ -49,6 +49,7 @@ type Federation interface {
 	// OpenOrigin returns the response of the collection's agent. failureCount is the number of
 	// earlier failures of that agent, and selects among its gateways.
 	OpenOrigin(ctx context.Context, collection *pb.Collection, failureCount int, request *pb.ReadOriginRequest) (io.ReadCloser, error)
+	GetFederationID() string
 	// IsSiteDown reports whether the federation has noticed that site is down.
 	IsSiteDown(site string) bool
 	// GetLinkRates returns the declared bytes per second of the reader's site and of another. Unknown ones are 0, as

@@ -58,7 +58,9 @@ type fakeFederation struct {
 	authorize func(call string, file *pb.FileVersion) error
 
 	// version is empty for a collection.
-	version *pb.ListingVersion
+	version        *pb.ListingVersion
+	federationID   string
+	mayMissRenames bool
 
 	mutex      sync.Mutex
 	callCounts map[string]int
@@ -182,7 +184,7 @@ func (s *fakePageStream) Recv() (*pb.FetchPage, error) {
 	if request.Version != nil && request.Version.ItemVersion != f.version.ItemVersion {
 		return nil, errcode.New(errcode.Corrupt, "the project changed")
 	}
-	page.Version, request.Version = f.version, f.version
+	page.Version, request.Version, page.MayMissRenames = f.version, f.version, f.mayMissRenames
 	for _, entry := range f.entries {
 		if len(page.Entries) < 100 && names.IsWithin(entry.Path, request.Path) &&
 			bytes.Compare(entry.Path, request.StartAfter) > 0 {
@@ -211,6 +213,8 @@ func (f *fakeFederation) GetName(context.Context, string) (*pb.NameInfo, error) 
 		Collections: []*pb.Collection{{Name: "c"}, {Name: "emptied"}},
 	}, nil
 }
+
+func (f *fakeFederation) GetFederationID() string { return f.federationID }
 
 func (*fakeFederation) IsSiteDown(string) bool { return false }
 

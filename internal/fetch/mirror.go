@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -22,6 +23,8 @@ const (
 	// maxReuseWorkerCount bounds the files of one job that are copied or compared at once.
 	maxReuseWorkerCount = 8
 )
+
+var errMayMissRenames = errors.New("files of the collection were deleted or renamed while it was listed")
 
 // reuseLocalContent takes what it can of files from the mirror's other files and earlier versions. It returns
 // those that are not complete.
@@ -110,10 +113,18 @@ func (t *transfer) visitUnchangedBlocks(
 
 // removeUnlisted ends a run of a mirror. After a failed transfer it deletes nothing, since an unlisted file may be
 // the only local copy of a renamed one, or beneath a directory that the source could not list.
+//
+// A listing that deletions have overtaken may have neither path of a renamed file, so it is repeated. If the collection
+// never stops changing, only the paths that every listing lacked are deleted.
 func (d *directoryFetch) removeUnlisted() error {
 	mirror := d.tree.Mirror
 	if mirror == nil {
 		return nil
+	}
+	if d.mayMissRenames && !d.isLastListing {
+		return errMayMissRenames
+	} else if d.mayMissRenames {
+		mirror.KeepEarlierListings()
 	}
 	defer func() { d.counters.DeletedCount.Store(mirror.GetDeletedCount()) }()
 	if d.hasFailedTransfer.Load() {

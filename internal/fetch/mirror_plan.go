@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"path"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -20,10 +21,13 @@ type MirrorChange struct {
 	TransferBytes uint64
 }
 
-// getMirrorSource identifies the collection or project whose version pin has, without its tag.
-func getMirrorSource(pin *VersionPin) string {
-	name, _, _ := names.ParseTaggedName(pin.Name) // The core validates it.
-	return mirrorstate.FormatSource(name, pin.Version.GetProjectId())
+// getMirrorSource identifies the collection or project whose version t.pin has, without its tag.
+func (t *transfer) getMirrorSource() mirrorstate.Source {
+	name, _, _ := names.ParseTaggedName(t.pin.Name) // The core validates it.
+	return mirrorstate.Source{
+		FederationID: t.federation.GetFederationID(), Name: name,
+		ProjectID: t.pin.Version.GetProjectId(), CollectionID: t.pin.Version.GetCollection().GetId(),
+	}
 }
 
 // PlanMirror visits what FetchDirectory would change for request, which has Mirror set. It writes nothing, and reads
@@ -35,7 +39,7 @@ func (e *Engine) PlanMirror(ctx context.Context, request DirectoryRequest, visit
 	// openPlan follows the first page, which identifies the source.
 	openPlan := func() (err error) {
 		if plan.Mirror == nil {
-			plan, err = destination.OpenMirrorPlan(request.OutputDirectory, getMirrorSource(t.pin), t.progress)
+			plan, err = destination.OpenMirrorPlan(request.OutputDirectory, t.getMirrorSource(), t.progress)
 		}
 		return err
 	}
@@ -46,18 +50,31 @@ func (e *Engine) PlanMirror(ctx context.Context, request DirectoryRequest, visit
 	}()
 	var originals originalTable
 	hasFailedEntry := false
+	planDeletion := func(path []byte) error {
+		t.counters.DeletedCount.Add(1)
+		return visit(MirrorChange{Path: path, IsDeleted: true})
+	}
 	planEntry := func(entry *pb.Entry, collection *pb.Collection) error {
-		version, presence := entry.GetFile(), destination.Present
+		version, presence, directoryPath := entry.GetFile(), destination.Absent, path.Clean(string(entry.Path))
 		var err error
 		if !destination.IsDirectory(version) { // A file at the path of a directory is deleted.
-			err = plan.MarkListed(entry.Path)
+			err, directoryPath = plan.MarkListed(entry.Path), path.Dir(directoryPath)
 		}
 		if entry.Failure != nil && !entry.IsUnstable {
-			err, hasFailedEntry = errcode.FromFailure(entry.Failure), true
+			err = errcode.FromFailure(entry.Failure)
 		} else if err == nil && !destination.IsDirectory(version) {
 			presence, err = plan.InspectEntry(ctx, string(entry.Path), version, request.Overwrite)
 		}
+		if err == nil && presence == destination.Absent {
+			var obstruction string
+			if obstruction, err = plan.FindObstruction(ctx, directoryPath, request.Overwrite); obstruction != "" {
+				if err := planDeletion([]byte(obstruction)); err != nil {
+					return err
+				}
+			}
+		}
 		if err != nil {
+			hasFailedEntry = hasFailedEntry || !plan.IsEditConflict(entry.Path, version, err)
 			t.counters.FailedCount.Add(1)
 			request.ReportFailure(entry.Path, err)
 		}
@@ -83,7 +100,7 @@ func (e *Engine) PlanMirror(ctx context.Context, request DirectoryRequest, visit
 		}
 		return visit(change)
 	}
-	err := t.listPages(ctx, t.timeout, &pb.ResolveFetchRequest{}, func(page *pb.FetchPage) error {
+	err := t.listPages(ctx, t.timeout, &pb.ResolveFetchRequest{RequiresScannedIndex: true}, func(page *pb.FetchPage) error {
 		err := openPlan()
 		collections, _ := indexPage(page)
 		for _, entry := range page.GetEntries() {
@@ -96,11 +113,8 @@ func (e *Engine) PlanMirror(ctx context.Context, request DirectoryRequest, visit
 	if err == nil {
 		err = openPlan()
 	}
-	if err != nil || hasFailedEntry {
+	if err != nil {
 		return err
 	}
-	return plan.ScanRemovals(ctx, t.query.GetPath(), func(path []byte) error {
-		t.counters.DeletedCount.Add(1)
-		return visit(MirrorChange{Path: path, IsDeleted: true})
-	})
+	return plan.ScanRemovals(ctx, t.query.GetPath(), hasFailedEntry, planDeletion)
 }

@@ -175,18 +175,24 @@ func (d *directoryFetch) reportFailure(f *file, err error) {
 			d.tree.RetainReceipts()
 		}
 		f.parent.RecordFailure(f.entry.GetPath(), f.entry.GetFile())
-		d.reportPathFailure(f.entry.GetPath(), err)
+		if d.tree.Mirror.IsEditConflict(f.entry.GetPath(), f.entry.GetFile(), err) {
+			d.countFailure(f.entry.GetPath(), err)
+		} else {
+			d.reportPathFailure(f.entry.GetPath(), err)
+		}
 	}
 }
 
-// reportPathFailure is silent once the fetch has failed as a whole.
 func (d *directoryFetch) reportPathFailure(path []byte, err error) {
 	if destination.IsFatal(err) {
 		d.abort(err)
 	}
-	if errcode.Get(err) != errcode.Conflict {
-		d.hasFailedTransfer.Store(true)
-	}
+	d.hasFailedTransfer.Store(true)
+	d.countFailure(path, err)
+}
+
+// countFailure is silent once the fetch has failed as a whole.
+func (d *directoryFetch) countFailure(path []byte, err error) {
 	if !d.isAborted() {
 		d.counters.FailedCount.Add(1)
 		d.request.ReportFailure(path, err)

@@ -49,6 +49,8 @@ func (r *remote) GetName(ctx context.Context, name string) (*pb.NameInfo, error)
 	return r.catalog.GetName(ctx, &pb.GetNameRequest{Name: name, Consistency: &pb.Consistency{Linearizable: true}})
 }
 
+func (r *remote) GetFederationID() string { return r.trust.GetRegistry().GetFederationId() }
+
 func (r *remote) IsSiteDown(site string) bool {
 	state := r.trust.GetSite(site).GetState()
 	return state == pb.SiteState_SITE_STATE_UNREACHABLE || state == pb.SiteState_SITE_STATE_LOST

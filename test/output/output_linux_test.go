@@ -93,7 +93,8 @@ func TestOutputDirectory(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *session){
 		"shared-locks": testSharedLocks, "local-locks": testLocalLocks, "power-loss": testPowerLoss,
 		"lost-writeback": testLostWriteback, "failed-sync": testFailedSync, "full": testFullDestination,
-		"folded-case": testFoldedCase, "modes": testModes, "types": testTypeChanges, "overtaken": testOvertaken,
+		"mirrored-case": testMirroredRenameOfCase,
+		"folded-case":   testFoldedCase, "modes": testModes, "types": testTypeChanges, "overtaken": testOvertaken,
 		"subset": testSubset, "descriptors": testDescriptorLimit,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -258,6 +259,21 @@ func testFoldedCase(t *testing.T, s *session) {
 			require.Equal(t, "upper", string(actual))
 		}
 	}
+}
+
+func testMirroredRenameOfCase(t *testing.T, s *session) {
+	s.shareFiles(map[string][]byte{"Data/f": []byte("text")})
+	mountPoint := mountModel(t, t.TempDir(), &modelFileSystem{foldsCase: true, preservesCase: true})
+	arguments := []string{"fetch", s.collection + ":", mountPoint, "--mirror"}
+	s.runAsOwner(arguments...)
+	require.NoError(t, os.Rename(filepath.Join(s.directory, "Data"), filepath.Join(s.directory, "data")))
+	s.runAsOwner("publish", s.directory, "--name", s.collection)
+	s.RequireExit(t, 1, s.owner, arguments...)
+	require.FileExists(t, filepath.Join(mountPoint, "Data/f"))
+
+	require.NoError(t, os.RemoveAll(filepath.Join(mountPoint, "Data")))
+	s.runAsOwner(arguments...)
+	require.FileExists(t, filepath.Join(mountPoint, "data/f"))
 }
 
 func testModes(t *testing.T, s *session) {

@@ -216,7 +216,7 @@ func TestMirrorKnowsItsFilesAfterAMoveAndAnInterruption(t *testing.T) {
 		moved := f.t.TempDir()
 		require.NoError(f.t, os.CopyFS(moved, os.DirFS(filepath.Dir(f.copy))))
 		f.copy = filepath.Join(moved, "data")
-		// A run that is killed can have written a file, and recorded only that it meant to.
+		// A run that fails writes nothing, so a later file with the content that it meant to write is the reader's.
 		f.writeFile(f.source, "b", []byte("interrupted"))
 		f.RunAsUser(f.t, ownerSite, "project", "update", "study")
 		require.NoError(f.t, f.KillTarget(f.t.Context(), ownerSite+"-agent"))
@@ -226,7 +226,9 @@ func TestMirrorKnowsItsFilesAfterAMoveAndAnInterruption(t *testing.T) {
 
 		require.NoError(f.t, os.Remove(filepath.Join(f.source, "a")))
 		f.writeFile(f.source, "b", []byte("new"))
-		require.Equal(f.t, result{FileCount: 2, SkippedCount: 1, DeletedCount: 1, OriginBytes: 3}, f.refreshCopy(0))
+		require.Equal(f.t, result{FileCount: 1, SkippedCount: 1, DeletedCount: 1, FailedCount: 1}, f.refreshCopy(1))
+		f.writeFile(f.copy, "b", []byte("b"))
+		require.Equal(f.t, result{FileCount: 2, SkippedCount: 1, OriginBytes: 3}, f.refreshCopy(0))
 		require.Equal(f.t, f.describeTree(f.source, false), f.describeTree(f.copy, false))
 	})
 }

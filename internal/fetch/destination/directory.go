@@ -163,7 +163,11 @@ func (d *Directory) removeObstruction(parent *openDirectory, info fs.FileInfo, m
 	if mode != openOrCreate {
 		return fs.ErrNotExist
 	}
-	return ignoreError(parent.removeNonDirectory(info.Name()), fs.ErrNotExist)
+	err := parent.removeNonDirectory(info.Name())
+	if err == nil && d.tree.Mirror != nil {
+		d.tree.Mirror.deletedCount.Add(1)
+	}
+	return ignoreError(err, fs.ErrNotExist)
 }
 
 // getChildMode returns the mode for an entry of d. It drops the setuid, setgid and sticky bits.

@@ -13,7 +13,7 @@ func TestWriteDuringTheHashOfAnExistingFileIsNotHidden(t *testing.T) {
 	path := filepath.Join(directory, entry.path)
 	require.NoError(t, os.WriteFile(path, entry.data, 0o644))
 	require.NoError(t, os.Chtimes(path, modificationTime, modificationTime.AddDate(0, 0, -1)))
-	tree := openTree(t, directory, Options{Overwrite: true, MirroredSource: "study 1"})
+	tree := openTree(t, directory, Options{Overwrite: true, MirroredSource: mirrorOptions.MirroredSource})
 	infoBeforeWrite, err := os.Lstat(path)
 	require.NoError(t, err)
 	// The hash cannot tell this write from one to a part that it has passed.

@@ -229,12 +229,19 @@ func (f *File) Commit(ctx context.Context) error {
 			return f.classifyError(cmp.Or(err, ErrResumeMismatch))
 		}
 	}
-	if err := f.withParent(f.finishAttributes); err != nil {
-		if !IsFull(err) {
+	err := f.withParent(func(parent *openDirectory) error {
+		if err := f.verifyReplaced(ctx, parent); err != nil {
+			return err
+		}
+		return f.finishAttributes(parent)
+	})
+	if err != nil {
+		if !IsFull(err) && ctx.Err() == nil {
 			f.Discard()
 		}
 		return err
 	}
+	f.recordIntent()
 	f.removeMarkers()
 	partial, name := f.partial, f.partialName
 	f.partial, f.partialName, f.isResumed = nil, "", false
@@ -244,7 +251,10 @@ func (f *File) Commit(ctx context.Context) error {
 	f.tree.syncer.addItem(&syncItem{
 		file: partial, device: f.device, isUnnamed: name == "",
 		publish: func() error {
-			err := f.withParent(func(parent *openDirectory) error { return f.publishPartial(parent, partial, &name) })
+			err := f.syncIntent()
+			if err == nil {
+				err = f.withParent(func(parent *openDirectory) error { return f.publishPartial(parent, partial, &name) })
+			}
 			isPublished = err == nil
 			return err
 		},

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,14 +29,23 @@ type Mirror struct {
 	state *mirrorstate.State
 	// top is nil if a read-only Mirror has no output directory.
 	top *openDirectory
-	// directory holds the state, and may be nil like top. Its handle has the lock.
-	directory    *openDirectory
+	// directory holds the state, and may be nil like top.
+	directory *openDirectory
+	// unlock is nil for a read-only Mirror.
+	unlock       func()
 	progress     *watchdog.Clock
 	deletedCount atomic.Uint64
+	// These count the changes that no record has followed yet.
+	openIntentCount, openAttributeChangeCount atomic.Int64
+	// hasUnrecordedAttributes is set if an earlier run has left the attribute marker.
+	hasUnrecordedAttributes bool
+	markAttributeChanges    func() error
+	removesAttributeMarker  atomic.Bool
 }
 
-func openMirror(top *openDirectory, source string, isReadOnly bool, progress *watchdog.Clock) (_ *Mirror, err error) {
+func openMirror(top *openDirectory, source mirrorstate.Source, isReadOnly bool, progress *watchdog.Clock) (_ *Mirror, err error) {
 	m := &Mirror{top: top, progress: progress}
+	m.markAttributeChanges = sync.OnceValue(m.createAttributeMarker)
 	if !isReadOnly {
 		err = ignoreError(top.root.Mkdir(mirrorDirectoryName, 0o700), fs.ErrExist)
 	}
@@ -47,33 +57,31 @@ func openMirror(top *openDirectory, source string, isReadOnly bool, progress *wa
 			err = ignoreError(err, fs.ErrNotExist)
 		}
 	}
-	if err == nil && !isReadOnly && tryLock(m.directory.handle, exclusiveLock) == lockBusy {
-		err = errcode.New(errcode.Unavailable, "another fetch --mirror is writing it")
+	if err == nil && !isReadOnly {
+		m.unlock, err = lockMirror(m.directory)
+		_, markerErr := stateRoot.Lstat(attributeMarkerName)
+		m.hasUnrecordedAttributes = markerErr == nil
 	}
 	if err == nil {
 		m.state, err = mirrorstate.Open(stateRoot, source, isReadOnly)
 	}
 	if err != nil {
-		if m.directory != nil {
-			m.directory.closeDirectory()
-		}
+		m.releaseDirectory()
 		return nil, fmt.Errorf("%s: %w", mirrorDirectoryName, err)
 	}
 	return m, nil
 }
 
 // CheckSource returns errcode.Invalid unless m was opened for source.
-func (m *Mirror) CheckSource(source string) error { return m.state.CheckSource(source) }
+func (m *Mirror) CheckSource(source mirrorstate.Source) error { return m.state.CheckSource(source) }
 
-func (m *Mirror) closeState() error {
-	if m == nil {
-		return nil
+func (m *Mirror) releaseDirectory() {
+	if m.unlock != nil {
+		m.unlock()
 	}
-	err := m.state.Close()
 	if m.directory != nil {
 		m.directory.closeDirectory()
 	}
-	return err
 }
 
 // openDescendant opens the directory at directoryPath beneath d, which is "." for d itself. A path through a link or
@@ -144,7 +152,7 @@ func (m *Mirror) MarkListed(entryPath []byte) error {
 	return nil
 }
 
-// Sync precedes the writes of the files that have been prepared, so that the next run knows them after a crash.
+// Sync precedes the writes of the symbolic links that have been prepared, so that the next run knows them after a crash.
 func (m *Mirror) Sync() error {
 	if m == nil {
 		return nil
@@ -205,9 +213,18 @@ func matchesTypeAndSize(version *pb.FileVersion, info fs.FileInfo) bool {
 // record names. The result has a stamp only if it did not take a read.
 func (m *Mirror) identifyEntry(ctx context.Context, parent *openDirectory, entryPath string, info fs.FileInfo) (*pb.MirrorRecord, error) {
 	record := m.state.GetRecord(entryPath)
-	if record.GetStamp() != 0 && record.Stamp == getStamp(info) {
+	if hasStamp(record, info) {
 		return record, nil
 	}
+	return m.identifyContent(ctx, parent, record, info)
+}
+
+func hasStamp(record *pb.MirrorRecord, info fs.FileInfo) bool {
+	return record.GetStamp() != 0 && record.Stamp == getStamp(info)
+}
+
+// identifyContent is identifyEntry without the stamp. record may be nil.
+func (m *Mirror) identifyContent(ctx context.Context, parent *openDirectory, record *pb.MirrorRecord, info fs.FileInfo) (*pb.MirrorRecord, error) {
 	if !matchesTypeAndSize(record.GetPending(), info) && (!record.GetIsOwn() || !matchesTypeAndSize(record.Version, info)) {
 		return nil, nil
 	}
@@ -234,13 +251,18 @@ func (d *openDirectory) hashEntry(ctx context.Context, info fs.FileInfo, progres
 	return content.HashFile(ctx, file, uint64(info.Size()), content.HashOptions{ReportProgress: func(int) { progress.ReportProgress() }})
 }
 
-// ownsEntry reports whether the mirror may remove the entry of parent with info, or an empty directory there.
+// ownsEntry reports whether the mirror may remove or replace the entry of parent with info, or an empty directory there. It
+// reads the content, since a write through a mapping, or on exFAT, can leave the stamp unchanged.
 func (m *Mirror) ownsEntry(ctx context.Context, parent *openDirectory, entryPath string, info fs.FileInfo) (bool, error) {
 	if info.IsDir() {
 		return m.ownsDirectory(entryPath), nil
 	}
-	record, err := m.identifyEntry(ctx, parent, entryPath, info)
-	return record.GetIsOwn() && parent.isUnchanged(info), err
+	record := m.state.GetRecord(entryPath)
+	known, err := m.identifyContent(ctx, parent, record, info)
+	if errors.Is(err, fs.ErrPermission) && hasStamp(record, info) {
+		known, err = record, nil // The reader cannot map it either.
+	}
+	return known.GetIsOwn() && parent.isUnchanged(info), err
 }
 
 // isUnchanged reports whether the entry of d still has info.
@@ -255,6 +277,8 @@ type mirroredFile struct {
 	known *pb.MirrorRecord
 	// existing is what Prepare found, if anything.
 	existing fs.FileInfo
+	// hasIntent and changesAttributes are set if the Mirror counts such a change of the file as open.
+	hasIntent, changesAttributes bool
 }
 
 // inspectMirrored reports whether the mirror's record decides what becomes of the existing entry with info.
@@ -276,9 +300,11 @@ func (f *File) inspectMirrored(ctx context.Context, parent *openDirectory, info 
 	return err != nil, err
 }
 
-// hasChangedAttributes reports whether the source has changed the mode or mtime of a file that the mirror owns.
+// hasChangedAttributes reports whether the source has changed the mode or mtime of a file that the mirror owns, or an
+// interrupted run may have.
 func (f *File) hasChangedAttributes() bool {
-	return f.known.GetIsOwn() && (f.known.Version.Mode != f.version.Mode || f.known.Version.MtimeNs != f.version.MtimeNs)
+	return f.known.GetIsOwn() && (f.known.Version.Mode != f.version.Mode || f.known.Version.MtimeNs != f.version.MtimeNs ||
+		f.known.Stamp == 0 && f.tree.Mirror.hasUnrecordedAttributes)
 }
 
 // HasEarlierVersion reports whether f replaces a regular file, which may have some of its blocks.
@@ -291,14 +317,18 @@ func (f *File) getRecordedVersion() *pb.FileVersion {
 	return &pb.FileVersion{Hash: v.Hash, Size: v.Size, Type: v.Type, Mode: v.Mode, MtimeNs: v.MtimeNs}
 }
 
-// recordIntent follows the decision to write f.
-func (f *File) recordIntent() {
-	if m := f.tree.Mirror; m != nil && !f.IsPresent {
-		m.state.SetRecord(&pb.MirrorRecord{
-			Path: []byte(f.path), Version: f.known.GetVersion(), IsOwn: f.known.GetIsOwn(), Stamp: f.known.GetStamp(),
-			Pending: f.getRecordedVersion(),
-		})
+// verifyReplaced follows the transfer of f. It hashes the file that only the mirror's ownership permits f to replace.
+func (f *File) verifyReplaced(ctx context.Context, parent *openDirectory) error {
+	if !f.known.GetIsOwn() || f.tree.options.Overwrite || f.known.Stamp == 0 { // Without a stamp, Prepare has hashed it.
+		return nil
 	}
+	isOwn, err := f.tree.Mirror.ownsEntry(ctx, parent, f.path, f.existing)
+	if isOwn || err != nil {
+		return err
+	}
+	// The next attempt hashes the file before a transfer, and reports the conflict.
+	f.tree.Mirror.state.SetRecord(&pb.MirrorRecord{Path: f.known.Path, Version: f.known.Version, IsOwn: true})
+	return ErrContended
 }
 
 // checkReplaced precedes the replacement of a file that only the mirror's ownership permits.
@@ -328,6 +358,7 @@ func (f *File) recordInMirror() {
 		return nil
 	})
 	f.tree.Mirror.state.SetRecord(record)
+	f.endChanges()
 }
 
 // CopyFromMirror is CopyFrom for a result of Mirror.FindContent.

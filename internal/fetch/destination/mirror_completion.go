@@ -96,7 +96,7 @@ func (m *Mirror) checkRecords(records []*pb.MirrorRecord) error {
 
 func checkRecord(parent *openDirectory, name string, record *pb.MirrorRecord) error {
 	info, err := parent.root.Lstat(name)
-	if err != nil || IsDirectory(record.Version) && info.IsDir() || record.Stamp != 0 && record.Stamp == getStamp(info) {
+	if err != nil || IsDirectory(record.Version) && info.IsDir() || hasStamp(record, info) {
 		return err
 	}
 	return errEntryChanged

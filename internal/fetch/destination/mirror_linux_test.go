@@ -9,7 +9,7 @@ import (
 )
 
 func TestKilledMirrorOwnsTheDirectoriesThatItCreated(t *testing.T) {
-	options := Options{MirroredSource: "study 1"}
+	options := mirrorOptions
 	directory, image := t.TempDir(), t.TempDir()
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "existing"), 0o755))
 	tree := openTree(t, directory, options)

@@ -2,6 +2,7 @@ package destination
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,13 +14,19 @@ import (
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/fetch/mirrorstate"
 )
 
 // MirrorPlan tells what a mirror would do, and changes nothing.
-type MirrorPlan struct{ *Mirror }
+type MirrorPlan struct {
+	*Mirror
+	// obstructions has the results of FindObstruction, and replacedDirectories the directories at the paths of listed files.
+	obstructions, replacedDirectories map[string]bool
+}
 
 // OpenMirrorPlan accepts an outputDirectory that is absent.
-func OpenMirrorPlan(outputDirectory, source string, progress *watchdog.Clock) (plan MirrorPlan, _ error) {
+func OpenMirrorPlan(outputDirectory string, source mirrorstate.Source, progress *watchdog.Clock) (plan MirrorPlan, _ error) {
+	plan.obstructions, plan.replacedDirectories = map[string]bool{}, map[string]bool{}
 	var top *openDirectory
 	root, err := os.OpenRoot(outputDirectory)
 	if err == nil {
@@ -60,6 +67,7 @@ const (
 func (p MirrorPlan) InspectEntry(ctx context.Context, entryPath string, version *pb.FileVersion, overwrites bool) (presence Presence, _ error) {
 	err := p.withEntry(entryPath, func(parent *openDirectory, info fs.FileInfo) error {
 		if info.IsDir() {
+			p.replacedDirectories[entryPath] = true
 			return p.checkRemovable(ctx, parent, entryPath, info, overwrites)
 		}
 		known, err := p.identifyEntry(ctx, parent, entryPath, info)
@@ -68,22 +76,23 @@ func (p MirrorPlan) InspectEntry(ctx context.Context, entryPath string, version 
 			hash, hashErr := parent.hashEntry(ctx, info, p.progress)
 			isCorrect, err = bytes.Equal(hash[:], version.Hash), hashErr
 		}
+		isOwn := known.GetIsOwn()
+		if err == nil && !isCorrect && !overwrites && known.GetStamp() != 0 {
+			isOwn, err = p.ownsEntry(ctx, parent, entryPath, info)
+		}
 		switch {
 		case err != nil && !overwrites:
 			return err
 		case isCorrect:
 			presence = Present
-		case !known.GetIsOwn() && !overwrites:
+		case !isOwn && !overwrites:
 			return newConflictError(info)
 		case info.Mode().IsRegular():
 			presence = Outdated
 		}
 		return nil
 	})
-	if !errors.Is(err, fs.ErrNotExist) || overwrites {
-		return presence, ignoreError(err, fs.ErrNotExist)
-	}
-	return Absent, p.checkAncestors(ctx, entryPath)
+	return presence, ignoreError(err, fs.ErrNotExist)
 }
 
 // checkRemovable fails if the directory of parent with info would stay, because of an entry of the reader within it.
@@ -115,18 +124,25 @@ func (p MirrorPlan) checkRemovable(ctx context.Context, parent *openDirectory, e
 	})
 }
 
-// checkAncestors refuses an entry of the reader that is at the path of a directory above entryPath.
-func (p MirrorPlan) checkAncestors(ctx context.Context, entryPath string) error {
+// FindObstruction returns the file or symbolic link at or above directoryPath that the mirror would delete to create that
+// directory, unless it has returned it before. It returns errcode.Conflict if that entry would stay.
+func (p MirrorPlan) FindObstruction(ctx context.Context, directoryPath string, overwrites bool) (obstruction string, _ error) {
 	err := fs.ErrNotExist
-	for ancestor := path.Dir(entryPath); ancestor != "." && errors.Is(err, fs.ErrNotExist); ancestor = path.Dir(ancestor) {
+	for ancestor := directoryPath; ancestor != "." && errors.Is(err, fs.ErrNotExist); ancestor = path.Dir(ancestor) {
 		err = p.withEntry(ancestor, func(parent *openDirectory, info fs.FileInfo) error {
-			if isOwn, err := p.ownsEntry(ctx, parent, ancestor, info); isOwn || info.IsDir() || err != nil {
-				return err
+			if info.IsDir() || p.obstructions[ancestor] {
+				return nil
 			}
-			return errcode.New(errcode.Conflict, "%q in the output directory is %s, not a directory", ancestor, describeType(info))
+			if !overwrites {
+				if isOwn, err := p.ownsEntry(ctx, parent, ancestor, info); !isOwn {
+					return cmp.Or(err, errcode.New(errcode.Conflict, "%q in the output directory is %s, not a directory", ancestor, describeType(info)))
+				}
+			}
+			obstruction, p.obstructions[ancestor] = ancestor, true
+			return nil
 		})
 	}
-	return ignoreError(err, fs.ErrNotExist)
+	return obstruction, ignoreError(err, fs.ErrNotExist)
 }
 
 // HasContent reports whether the output directory has the content of version at another path.
@@ -141,10 +157,15 @@ func (p MirrorPlan) HasContent(ctx context.Context, version *pb.FileVersion) (ha
 	return hasContent
 }
 
-// ScanRemovals visits the unlisted files and symbolic links beneath listedPath that the mirror would delete.
-func (p MirrorPlan) ScanRemovals(ctx context.Context, listedPath []byte, visit func(path []byte) error) error {
+// ScanRemovals visits the unlisted files and symbolic links beneath listedPath that the mirror would delete, except the
+// results of FindObstruction. After a failure, those are only the entries of directories that files replace.
+func (p MirrorPlan) ScanRemovals(ctx context.Context, listedPath []byte, hasFailure bool, visit func(path []byte) error) error {
 	return p.state.ScanUnlisted(func(record *pb.MirrorRecord) error {
-		if !names.IsWithin(record.Path, listedPath) {
+		isRemoved := !hasFailure && names.IsWithin(record.Path, listedPath)
+		for ancestor := range names.WalkAncestors(record.Path) {
+			isRemoved = isRemoved || p.replacedDirectories[string(ancestor)]
+		}
+		if !isRemoved || p.obstructions[string(record.Path)] {
 			return nil
 		}
 		return ignoreError(p.withEntry(string(record.Path), func(parent *openDirectory, info fs.FileInfo) error {

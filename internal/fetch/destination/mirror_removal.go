@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
@@ -16,6 +17,19 @@ const removalBatchSize = 1 << 16
 
 // GetDeletedCount returns the number of files and symbolic links that m has removed.
 func (m *Mirror) GetDeletedCount() uint64 { return m.deletedCount.Load() }
+
+// IsEditConflict reports whether err, the failure of version at entryPath, only means that the reader has changed an entry
+// that an earlier run has mirrored. After any other failure, an unlisted file may be the only local copy of a renamed one.
+func (m *Mirror) IsEditConflict(entryPath []byte, version *pb.FileVersion, err error) bool {
+	if m == nil || errcode.Get(err) != errcode.Conflict {
+		return false
+	}
+	recorded := m.state.GetRecord(string(entryPath)).GetVersion()
+	return recorded != nil && !IsDirectory(recorded) && (hasEqualContent(recorded, version) || m.FindContent(version) == "")
+}
+
+// KeepEarlierListings restricts RemoveUnlisted to the paths that no listing of this run has had.
+func (m *Mirror) KeepEarlierListings() { m.state.KeepEarlierListings() }
 
 // newRemoval selects the mirror's own entries, and the temporary files in its own directories.
 func (m *Mirror) newRemoval(ctx context.Context) *removal {
@@ -43,12 +57,13 @@ type unlistedRemover struct {
 	parentErr error
 	// endedPaths are the entries of parent whose records end once it has been synced.
 	endedPaths []string
+	spellings  spellingChecker
 }
 
 // RemoveUnlisted removes the mirror's own entries beneath the listed path that the listing lacks, and calls reportKept
 // for those that the reader has changed. It follows Close.
 func (t *Tree) RemoveUnlisted(reportKept func(path []byte)) error {
-	r := &unlistedRemover{Tree: t}
+	r := &unlistedRemover{Tree: t, spellings: spellingChecker{top: t.top}}
 	defer r.leaveParent()
 	var files, directories []string
 	removePaths := func(paths []string) error {
@@ -75,6 +90,9 @@ func (t *Tree) RemoveUnlisted(reportKept func(path []byte)) error {
 	if err != nil {
 		return err
 	}
+	if len(t.treeOptions.Path) == 0 {
+		t.Mirror.removesAttributeMarker.Store(true) // Every file has been compared.
+	}
 	return removePaths(append(files, directories...))
 }
 
@@ -86,7 +104,12 @@ func (r *unlistedRemover) removePath(entryPath string, reportKept func(path []by
 	}
 	r.options.Progress.ReportProgress()
 	isRemoved, err := true, ignoreError(r.parentErr, fs.ErrNotExist)
+	isStored := false
 	if r.parent != nil {
+		// On a file system that folds case, the path may lead to a listed entry.
+		isStored, err = r.spellings.isStoredPath(entryPath)
+	}
+	if isStored {
 		selected := r.Mirror.newRemoval(r.ctx)
 		selected.isEntered = func(entered string) bool { return entered == entryPath && r.Mirror.ownsDirectory(entered) }
 		isOwnEntry := selected.isRemoved

@@ -46,16 +46,56 @@ func (s *storedNames) hasName(open *openDirectory, hash uint64) (bool, error) {
 		if _, isFound := slices.BinarySearch(s.hashes, hash); isFound || readCount == 2 {
 			return isFound, nil
 		}
-		s.hashes = s.hashes[:0]
-		err := open.visitNames(func(name string) error {
-			s.hashes = append(s.hashes, xxhash.Sum64String(name))
-			return nil
-		})
-		slices.Sort(s.hashes)
-		if err != nil {
+		var err error
+		if s.hashes, err = open.readNameHashes(); err != nil {
 			return false, err
 		}
 	}
+}
+
+// readNameHashes returns the hashes of the names in d, in ascending order.
+func (d *openDirectory) readNameHashes() (hashes []uint64, _ error) {
+	err := d.visitNames(func(name string) error {
+		hashes = append(hashes, xxhash.Sum64String(name))
+		return nil
+	})
+	slices.Sort(hashes)
+	return hashes, err
+}
+
+// spellingChecker checks paths that have no Directory. If they come in order, it reads each directory once.
+type spellingChecker struct {
+	top *openDirectory
+	// levels has, by depth, the last directory that was read.
+	levels []spellingLevel
+}
+
+type spellingLevel struct {
+	path   string
+	hashes []uint64
+}
+
+// isStoredPath reports whether each component of entryPath, whose parent exists, is stored with exactly that spelling.
+func (c *spellingChecker) isStoredPath(entryPath string) (bool, error) {
+	directoryPath := "."
+	for depth, name := range strings.Split(entryPath, "/") {
+		if depth == len(c.levels) || c.levels[depth].path != directoryPath {
+			directory, err := c.top.openDescendant(directoryPath)
+			if err != nil {
+				return false, err
+			}
+			hashes, err := directory.readNameHashes()
+			if directory.closeDirectory(); err != nil {
+				return false, err
+			}
+			c.levels = append(c.levels[:depth], spellingLevel{directoryPath, hashes})
+		}
+		if _, isFound := slices.BinarySearch(c.levels[depth].hashes, xxhash.Sum64String(name)); !isFound {
+			return false, nil
+		}
+		directoryPath = path.Join(directoryPath, name)
+	}
+	return true, nil
 }
 
 func (s *storedNames) clearNames() {

@@ -32,7 +32,7 @@ func (d *Directory) Prepare(ctx context.Context, request Request) (*File, error)
 	f := &File{tree: d.tree, parent: d, path: string(request.Path), version: request.Version}
 	f.reportDurable, f.isPrivate = request.ReportDurable, request.IsPrivate || !f.hasManyBlocks()
 	if d.tree.isExclusive.Load() {
-		f.recordIntent()
+		f.recordSymlinkIntent()
 		return f, nil
 	}
 	err := d.withOpen(openExisting, func(parent *openDirectory) error {
@@ -48,7 +48,7 @@ func (d *Directory) Prepare(ctx context.Context, request Request) (*File, error)
 	if ignoreError(err, fs.ErrNotExist) != nil {
 		return nil, f.classifyError(err)
 	}
-	f.recordIntent()
+	f.recordSymlinkIntent()
 	return f, nil
 }
 
@@ -124,6 +124,9 @@ func (f *File) inspectSymlink(parent *openDirectory, info fs.FileInfo) error {
 		return err
 	}
 	if f.correctsAttributes() && !info.ModTime().Equal(f.getModificationTime()) {
+		if err := f.beginAttributeChange(); err != nil {
+			return err
+		}
 		if err := parent.setSymlinkTime(f.getName(), f.getModificationTime()); err != nil {
 			return err
 		}
@@ -148,7 +151,9 @@ func (f *File) inspectContent(ctx context.Context, parent *openDirectory, info f
 		} else if err = f.parent.checkStoredName(parent, f.getName()); err == nil && f.tree.Mirror != nil && !parent.isUnchanged(info) {
 			err = ErrContended // The indexed mtime would hide that write from later runs.
 		} else if err == nil {
-			err = f.setAttributes(existing, parent, f.getName())
+			if err = f.beginAttributeChange(); err == nil {
+				err = f.setAttributes(existing, parent, f.getName())
+			}
 		}
 	}
 	if !isCorrect || err != nil {

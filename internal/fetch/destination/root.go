@@ -22,6 +22,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/absolutepath"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/fetch/descriptors"
+	"github.com/fedstore/fedstore/internal/fetch/mirrorstate"
 )
 
 // maxOpenDirectoryCount bounds the idle directories that stay open, at two descriptors each.
@@ -35,8 +36,8 @@ type Options struct {
 	AppliesUmask bool
 	// RecordsWrites lets a Tree replace and remove what an earlier Tree wrote, for 8 bytes an entry.
 	RecordsWrites bool
-	// MirroredSource, if set, is the mirrorstate.FormatSource of what the output directory mirrors. It replaces RecordsWrites.
-	MirroredSource string
+	// MirroredSource, if set, is what the output directory mirrors. It replaces RecordsWrites.
+	MirroredSource *mirrorstate.Source
 	// LockTimeout bounds the wait for another process that makes no progress.
 	LockTimeout time.Duration
 	// Progress is advanced by local reads and syncs.
@@ -91,13 +92,16 @@ func Open(outputDirectory string, options Options) (*Root, error) {
 	if options.AppliesUmask {
 		r.umask = getUmask()
 	}
-	if options.MirroredSource != "" {
-		if r.Mirror, err = openMirror(r.top, options.MirroredSource, false, options.Progress); err != nil {
+	if options.MirroredSource != nil {
+		if r.Mirror, err = openMirror(r.top, *options.MirroredSource, false, options.Progress); err != nil {
 			r.top.closeDirectory()
 			return nil, fmt.Errorf("output directory %q: %w", outputDirectory, err)
 		}
-	} else if options.RecordsWrites {
-		r.writeLog = &writeLog{}
+	} else {
+		dropIntentsOfKilledMirror(r.top, options.Progress)
+		if options.RecordsWrites {
+			r.writeLog = &writeLog{}
+		}
 	}
 	r.syncer = startSyncer(r.top, options.Progress)
 	return r, nil

@@ -32,6 +32,9 @@ func tryLock(file *os.File, mode lockMode) lockState {
 	}
 }
 
+// tryLockState is tryLock for the lock file of a mirror.
+func tryLockState(file *os.File) lockState { return tryLock(file, exclusiveLock) }
+
 // isHardLinked reports whether a file has another name, which may be outside the output directory.
 func isHardLinked(info fs.FileInfo) bool { return info.Sys().(*syscall.Stat_t).Nlink > 1 }
 

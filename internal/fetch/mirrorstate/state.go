@@ -16,19 +16,19 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"strings"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
 const (
-	logName, rewrittenLogName = "records", "records.new"
-	headerPrefix              = "fedstore mirror 1 "
-	frameHeaderSize           = 8
+	// LogName is the file of the records.
+	LogName          = "records"
+	rewrittenLogName = "records.new"
+	headerPrefix     = "fedstore mirror 1 "
+	frameHeaderSize  = 8
 	// maxRecordSize exceeds a record with the longest path.
 	maxRecordSize = 16 << 10
 	// usualFrameSize is what the first read of a record takes.
@@ -36,8 +36,9 @@ const (
 	bufferSize     = 256 << 10
 	// A scan reads scanWindowSize bytes at a time, and one goroutine decodes decodeBatchSize of their records.
 	scanWindowSize, decodeBatchSize = 2 << 20, 2048
-	// listedBit is set in an offset of State.offsetsByPath.
-	listedBit = 1 << 63
+	// An offset of State.offsetsByPath has listedBit if the current listing has its path, and otherwise earlierBit if an earlier one had.
+	listedBit, earlierBit = 1 << 63, 1 << 62
+	flagBits              = listedBit | earlierBit
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -46,6 +47,7 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 type State struct {
 	directory *os.Root
 	header    string
+	source    Source
 	seed      maphash.Seed
 
 	mutex sync.RWMutex
@@ -63,11 +65,11 @@ type State struct {
 	offsetsByPath, offsetsByContent map[uint64]uint64
 }
 
-// Open loads the log in directory, which must be that of source, a result of FormatSource. A read-only State
+// Open loads the log in directory, which must be that of source. A read-only State
 // must not be changed, and its directory may be nil.
-func Open(directory *os.Root, source string, isReadOnly bool) (*State, error) {
+func Open(directory *os.Root, source Source, isReadOnly bool) (*State, error) {
 	s := &State{
-		directory: directory, header: headerPrefix + source + "\n", seed: maphash.MakeSeed(),
+		directory: directory, header: source.formatHeader(), source: source, seed: maphash.MakeSeed(),
 		offsetsByPath: map[uint64]uint64{}, offsetsByContent: map[uint64]uint64{},
 	}
 	flag, err := os.O_RDWR, fs.ErrNotExist
@@ -75,21 +77,27 @@ func Open(directory *os.Root, source string, isReadOnly bool) (*State, error) {
 		flag = os.O_RDONLY
 	}
 	if directory != nil {
-		s.file, err = directory.OpenFile(logName, flag, 0)
+		s.file, err = directory.OpenFile(LogName, flag, 0)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		if isReadOnly {
 			return s, nil
+		} else if source == AnySource {
+			return nil, err
 		}
+		_ = directory.Remove(identityName) // It was that of a log that has been deleted.
 		if err = s.rewriteLog(); err == nil {
-			s.file, err = directory.OpenFile(logName, flag, 0)
+			s.file, err = directory.OpenFile(LogName, flag, 0)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	if err = s.loadIndex(); err == nil && !isReadOnly {
+	if err = s.loadIndex(source); err == nil && !isReadOnly {
 		err = s.file.Truncate(int64(s.fileSize))
+	}
+	if err == nil && !isReadOnly && source != AnySource {
+		err = s.bindSource(source)
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.file.Close())
@@ -97,39 +105,16 @@ func Open(directory *os.Root, source string, isReadOnly bool) (*State, error) {
 	return s, nil
 }
 
-// FormatSource identifies a project, or a collection if projectID is 0. Any user can take the name of a deleted project,
-// but the name of a collection is never released.
-func FormatSource(name string, projectID uint64) string { return fmt.Sprint(name, " ", projectID) }
-
-// CheckSource returns errcode.Invalid unless s was opened with source.
-func (s *State) CheckSource(source string) error {
-	return compareHeaders(s.header, headerPrefix+source+"\n")
-}
-
-func compareHeaders(recorded, requested string) error {
-	getName := func(header string) string {
-		name, _, _ := strings.Cut(strings.TrimSpace(strings.TrimPrefix(header, headerPrefix)), " ")
-		return name
+func (s *State) loadIndex(source Source) error {
+	s.header, _ = bufio.NewReader(io.NewSectionReader(s.file, 0, maxRecordSize)).ReadString('\n')
+	err := s.loadSource()
+	if err == nil && source != AnySource {
+		err = s.CheckSource(source)
 	}
-	switch name := getName(recorded); {
-	case recorded == requested:
-		return nil
-	case name == getName(requested):
-		return errcode.New(errcode.Invalid, "it mirrors an earlier project or collection %q, and another one has that name now; "+
-			"use another output directory", name)
-	default:
-		return errcode.New(errcode.Invalid, "it mirrors %q; use another output directory", name)
-	}
-}
-
-func (s *State) loadIndex() error {
-	header, _ := bufio.NewReader(io.NewSectionReader(s.file, 0, maxRecordSize)).ReadString('\n')
-	if !strings.HasPrefix(header, headerPrefix) {
-		return errcode.New(errcode.Other, "%q is damaged, or of a later release", s.file.Name())
-	} else if err := compareHeaders(header, s.header); err != nil {
+	if err != nil {
 		return err
 	}
-	s.fileSize = uint64(len(header))
+	s.fileSize = uint64(len(s.header))
 	return s.scanFrames(1<<62, func(record *pb.MirrorRecord, offset uint64, frame []byte) error {
 		s.indexRecord(record, offset, 0)
 		s.fileSize = offset + uint64(len(frame))
@@ -222,7 +207,7 @@ func (s *State) readRecord(offsets map[uint64]uint64, key []byte) *pb.MirrorReco
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	offset, exists := offsets[s.getKey(key)]
-	if offset &^= listedBit; !exists {
+	if offset &^= flagBits; !exists {
 		return nil
 	} else if offset >= s.fileSize {
 		record, _ := decodeFrame(s.buffer[offset-s.fileSize:])
@@ -298,7 +283,7 @@ func (s *State) Sync() error {
 func (s *State) SyncRecord(path string) error {
 	s.mutex.RLock()
 	offset, exists := s.offsetsByPath[s.getKey([]byte(path))]
-	isSynced := exists && offset&^listedBit < s.syncedSize
+	isSynced := exists && offset&^flagBits < s.syncedSize
 	s.mutex.RUnlock()
 	if isSynced {
 		return nil
@@ -312,7 +297,18 @@ func (s *State) BeginListing() {
 	defer s.mutex.Unlock()
 	for key, offset := range s.offsetsByPath {
 		if offset&listedBit != 0 {
-			s.offsetsByPath[key] = offset &^ listedBit
+			s.offsetsByPath[key] = offset&^listedBit | earlierBit
+		}
+	}
+}
+
+// KeepEarlierListings makes each path listed that any listing since Open has had.
+func (s *State) KeepEarlierListings() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for key, offset := range s.offsetsByPath {
+		if offset&earlierBit != 0 {
+			s.offsetsByPath[key] = offset | listedBit
 		}
 	}
 }
@@ -344,7 +340,7 @@ func (s *State) ScanUnlisted(visit func(*pb.MirrorRecord) error) error {
 	}
 	return s.scanFrames(endOffset, func(record *pb.MirrorRecord, offset uint64, _ []byte) error {
 		s.mutex.RLock()
-		isUnlisted := s.offsetsByPath[s.getKey(record.Path)] == offset
+		isUnlisted := s.offsetsByPath[s.getKey(record.Path)]&^earlierBit == offset
 		s.mutex.RUnlock()
 		if !isUnlisted {
 			return nil
@@ -375,7 +371,7 @@ func (s *State) rewriteLog() error {
 	writer := bufio.NewWriterSize(file, bufferSize)
 	if _, err = writer.WriteString(s.header); s.file != nil {
 		err = s.scanFrames(s.fileSize, func(record *pb.MirrorRecord, offset uint64, frame []byte) (err error) {
-			if s.offsetsByPath[s.getKey(record.Path)]&^listedBit == offset {
+			if s.offsetsByPath[s.getKey(record.Path)]&^flagBits == offset {
 				_, err = writer.Write(frame)
 			}
 			return err
@@ -385,5 +381,5 @@ func (s *State) rewriteLog() error {
 		_ = s.directory.Remove(rewrittenLogName)
 		return err
 	}
-	return s.directory.Rename(rewrittenLogName, logName)
+	return s.directory.Rename(rewrittenLogName, LogName)
 }

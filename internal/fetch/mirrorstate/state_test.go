@@ -16,7 +16,7 @@ func TestLogOfSeveralScanWindowsIsLoadedWhole(t *testing.T) {
 	directory, err := os.OpenRoot(t.TempDir())
 	require.NoError(t, err)
 	defer directory.Close()
-	state, err := Open(directory, "study 1", false)
+	state, err := Open(directory, Source{Name: "study", ProjectID: 1}, false)
 	require.NoError(t, err)
 	const recordCount = 5 * scanWindowSize / 2 / 100
 	formatPath := func(index int) string { return fmt.Sprintf("%0100d", index) }
@@ -25,7 +25,7 @@ func TestLogOfSeveralScanWindowsIsLoadedWhole(t *testing.T) {
 	}
 	require.NoError(t, state.Close())
 
-	state, err = Open(directory, "study 1", true)
+	state, err = Open(directory, Source{Name: "study", ProjectID: 1}, true)
 	require.NoError(t, err)
 	defer state.Close()
 	visitedCount := 0
@@ -47,7 +47,7 @@ func TestRecordsOutlastARewriteAndATornFrame(t *testing.T) {
 			require.NoError(t, state.Close())
 		}
 		change()
-		state, err = Open(directory, "study", false)
+		state, err = Open(directory, Source{Name: "study"}, false)
 		require.NoError(t, err)
 	}
 	setHash := func(path, hash string) {
@@ -66,9 +66,9 @@ func TestRecordsOutlastARewriteAndATornFrame(t *testing.T) {
 
 	setHash("torn", "t")
 	reopenState(func() {
-		data, err := directory.ReadFile(logName)
+		data, err := directory.ReadFile(LogName)
 		require.NoError(t, err)
-		require.NoError(t, directory.WriteFile(logName, data[:len(data)-1], 0o600))
+		require.NoError(t, directory.WriteFile(LogName, data[:len(data)-1], 0o600))
 	})
 	setHash("later", "l")
 	reopenState(func() {})

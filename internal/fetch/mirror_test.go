@@ -1,0 +1,115 @@
+package fetch
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+func runMirror(t *testing.T, f *fakeFederation, directory string) (*Counters, error) {
+	counters := &Counters{}
+	return counters, NewEngine(f, testTimeout).FetchDirectory(t.Context(), DirectoryRequest{
+		Query: &pb.ResolveFetchRequest{Name: "data"}, OutputDirectory: directory, Mirror: true, Counters: counters,
+		ReportFailure: func([]byte, error) {},
+	})
+}
+
+// newRenamedListings returns listings of two pages that have one file under the first path, and under the last.
+func newRenamedListings(f *fakeFederation) (withFirst, withLast []*pb.Entry) {
+	first := f.addData(1, "a", []byte("renamed"))
+	for i := range 150 {
+		f.addFile(1, fmt.Sprintf("f%03d", i), 1)
+	}
+	last := f.addData(1, "z", []byte("renamed"))
+	unchanged := f.entries[1:151]
+	return slices.Concat([]*pb.Entry{first}, unchanged), slices.Concat(unchanged, []*pb.Entry{last})
+}
+
+func TestMirrorKeepsAFileThatIsRenamedDuringItsListing(t *testing.T) {
+	t.Parallel()
+	f, directory := newFakeFederation(), t.TempDir()
+	withFirst, withLast := newRenamedListings(f)
+	f.entries = withLast
+	_, err := runMirror(t, f, directory)
+	require.NoError(t, err)
+
+	pageCount := 0
+	f.authorize = func(call string, _ *pb.FileVersion) error {
+		if call == "page" {
+			if pageCount++; pageCount == 2 {
+				f.entries = withFirst
+			}
+			f.mayMissRenames = pageCount == 2
+		}
+		return nil
+	}
+	_, err = runMirror(t, f, directory)
+	require.NoError(t, err)
+	require.FileExists(t, filepath.Join(directory, "a"))
+	require.NoFileExists(t, filepath.Join(directory, "z"))
+}
+
+func TestMirrorOfAnEverChangingCollectionDeletesWhatEveryListingLacks(t *testing.T) {
+	t.Parallel()
+	f, directory := newFakeFederation(), t.TempDir()
+	_, withLast := newRenamedListings(f)
+	_, err := runMirror(t, f, directory)
+	require.NoError(t, err)
+
+	listingCount := 0
+	f.mayMissRenames = true
+	f.authorize = func(call string, _ *pb.FileVersion) error {
+		if call == "resolve" {
+			if listingCount++; listingCount == 2 {
+				f.entries = withLast
+			} else {
+				f.entries = withLast[:150]
+			}
+		}
+		return nil
+	}
+	_, err = runMirror(t, f, directory)
+	require.NoError(t, err)
+	require.NoFileExists(t, filepath.Join(directory, "a"))
+	require.FileExists(t, filepath.Join(directory, "z"))
+}
+
+func TestMirrorKeepsTheFormerPathIfTheNewOneConflicts(t *testing.T) {
+	t.Parallel()
+	f, directory := newFakeFederation(), t.TempDir()
+	withFirst, withLast := newRenamedListings(f)
+	f.entries = withLast
+	_, err := runMirror(t, f, directory)
+	require.NoError(t, err)
+
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "a"), []byte("the reader's"), 0o644))
+	f.entries = withFirst
+	counters, err := runMirror(t, f, directory)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, counters.FailedCount.Load())
+	require.FileExists(t, filepath.Join(directory, "z"))
+}
+
+func TestMirrorRefusesAnotherSourceWithItsName(t *testing.T) {
+	t.Parallel()
+	f, directory := newFakeFederation(), t.TempDir()
+	f.addFile(1, "first", 1)
+	f.federationID, f.version.Collection = "real", &pb.CollectionVersion{Id: 7}
+	_, err := runMirror(t, f, directory)
+	require.NoError(t, err)
+
+	f.entries = []*pb.Entry{f.addFile(1, "other", 1)}
+	for federationID, collectionID := range map[string]uint64{"trial": 7, "real": 8} {
+		f.federationID, f.version.Collection.Id = federationID, collectionID
+		_, err = runMirror(t, f, directory)
+		require.Equal(t, errcode.Invalid, errcode.Get(err))
+		require.FileExists(t, filepath.Join(directory, "first"))
+	}
+}
