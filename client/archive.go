@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/symlink"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
 )
@@ -27,11 +29,14 @@ type ArchiveOptions struct {
 	ModifiedBefore time.Time
 	// DryRun scans, and counts the files that would be archived. It saves and holds nothing.
 	DryRun bool
+	// AcceptsExcluded, AcceptsAttributes and AcceptsWriters each permit a loss that is otherwise a failure: that of excluded
+	// and temporary files, of ACLs and extended attributes, and of what a process has yet to write to an open file.
+	AcceptsExcluded, AcceptsAttributes, AcceptsWriters bool
 	// ReportProgress, if set, is called with the name of the running step and its progress in bytes.
 	ReportProgress func(step string, doneBytes, totalBytes uint64)
 	// ReportFailure, if set, is called for each entry whose original must stay.
 	ReportFailure func(FileFailure)
-	// ReportWarning, if set, is called for each entry with attributes that no copy keeps, and each excluded one.
+	// ReportWarning, if set, is called for each accepted loss, and each entry with properties that no copy keeps.
 	ReportWarning func(FileFailure)
 	// ReportFile, if set, is called for each file and symbolic link that ArchiveResult.FileCount counts. Unless DryRun is
 	// set, its original may then be deleted, even if others fail.
@@ -46,6 +51,8 @@ type ArchiveResult struct {
 	SnapshotID    uint64
 }
 
+var errNoLinkTargetSupport = errcode.New(errcode.Unavailable, "the release of this site's core cannot archive the targets of symbolic links; upgrade it")
+
 // archiveRun is the state of one call of Archive.
 type archiveRun struct {
 	client     *Client
@@ -56,27 +63,31 @@ type archiveRun struct {
 	modifiedBeforeNanos *int64
 	result              ArchiveResult
 	failures            failureSummary
-	// hasFailed has a hash of each path that has failed in some step.
-	hasFailed map[uint64]bool
+	// failsSubtree has a hash of each path that has failed in some step, with true if the entries beneath it fail too.
+	failsSubtree map[uint64]bool
+	// linkTargets are what the symbolic links within target need from the rest of the collection, as of the last scan.
+	linkTargets symlink.NeededPaths
 	// heldBytes is the total of the later steps.
 	heldBytes uint64
 }
 
 // Archive keeps the files of target, which names a collection of the user, listed, shared and readable without their
-// originals. Without an error, the originals may be deleted: it has protected and held them, read every copy back, had
+// originals, and with them the targets of its symbolic links.
+// Without an error, the originals may be deleted: it has protected and held them, read every copy back, had
 // every fragment hashed, and three sites have a metadata backup with the hold. It deletes nothing itself. Failures of
 // single entries are handled as by Fetch.
 func (c *Client) Archive(ctx context.Context, target Target, options ArchiveOptions) (ArchiveResult, error) {
 	if err := target.validateFields(); err != nil {
 		return ArchiveResult{}, err
 	}
-	r := &archiveRun{client: c, target: target, options: options, hasFailed: map[uint64]bool{}}
+	r := &archiveRun{client: c, target: target, options: options, failsSubtree: map[uint64]bool{}}
 	r.failures.report = options.ReportFailure
 	if !options.ModifiedBefore.IsZero() {
 		r.modifiedBeforeNanos = new(int64(options.ModifiedBefore.Sub(time.Unix(0, 0))))
 	}
 	steps := []func(context.Context) error{
-		r.checkTarget, r.protectFiles, r.holdFiles, r.checkFragments, r.readCopies, r.waitForBackups, r.inspectOriginals, r.confirmFiles,
+		r.checkTarget, r.protectFiles, r.findLinkTargets, r.holdFiles, r.checkFragments, r.readCopies, r.waitForBackups,
+		r.loadCollection, r.inspectOriginals, r.confirmFiles, r.confirmCollection,
 	}
 	if options.DryRun {
 		steps = []func(context.Context) error{r.checkTarget, r.inspectOriginals, r.countOriginals}
@@ -89,18 +100,22 @@ func (c *Client) Archive(ctx context.Context, target Target, options ArchiveOpti
 	return r.result, r.failures.getError(err)
 }
 
-// addFailure reports the first failure of each path. Its calls do not overlap.
-func (r *archiveRun) addFailure(failure FileFailure) {
-	if hash := xxhash.Sum64String(failure.Path); !r.hasFailed[hash] {
-		r.hasFailed[hash] = true
+// addFailure also fails the entries beneath the path.
+func (r *archiveRun) addFailure(failure FileFailure) { r.recordFailure(failure, true) }
+
+// recordFailure reports the first failure of each path. Its calls do not overlap.
+func (r *archiveRun) recordFailure(failure FileFailure, failsSubtree bool) {
+	hash := xxhash.Sum64String(failure.Path)
+	hasFailedSubtree, hasFailed := r.failsSubtree[hash]
+	if r.failsSubtree[hash] = failsSubtree || hasFailedSubtree; !hasFailed {
 		r.failures.addFailure([]byte(failure.Path), failure.Err)
 	}
 }
 
-// hasPassed reports whether no step has failed for path or a directory above it.
+// hasPassed reports whether no step has failed for path or a subtree that has it.
 func (r *archiveRun) hasPassed(path []byte) bool {
 	for ancestor := range names.WalkAncestors(path) {
-		if r.hasFailed[xxhash.Sum64(ancestor)] {
+		if failsSubtree, hasFailed := r.failsSubtree[xxhash.Sum64(ancestor)]; failsSubtree || hasFailed && len(ancestor) == len(path) {
 			return false
 		}
 	}
@@ -150,18 +165,31 @@ func (r *archiveRun) protectFiles(ctx context.Context) error {
 	return cmp.Or(err, errcode.New(errcode.Other, "the protect has committed no snapshot"))
 }
 
-// readStep passes the pages of one of the core's steps to visit, and resumes a broken stream.
-func (r *archiveRun) readStep(
-	ctx context.Context, call func(pb.ArchivesClient, context.Context, *pb.ArchiveRequest, ...grpc.CallOption) (grpc.ServerStreamingClient[pb.ArchiveProgress], error),
-	visit func(*pb.ArchiveProgress) error,
-) error {
+type archiveCall func(pb.ArchivesClient, context.Context, *pb.ArchiveRequest, ...grpc.CallOption) (grpc.ServerStreamingClient[pb.ArchiveProgress], error)
+
+// readStep passes the pages of one of the core's steps to visit: those of the link targets, and then those of the target.
+func (r *archiveRun) readStep(ctx context.Context, call archiveCall, visit func(*pb.ArchiveProgress) error) error {
+	for _, linkTargets := range append(splitLinkTargets(r.linkTargets), nil) {
+		if err := r.readPages(ctx, call, linkTargets, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readPages resumes a broken stream.
+func (r *archiveRun) readPages(ctx context.Context, call archiveCall, linkTargets [][]byte, visit func(*pb.ArchiveProgress) error) error {
 	request := &pb.ArchiveRequest{
-		Collection: r.target.Name, Path: []byte(r.target.Path), SnapshotId: r.result.SnapshotID, ModifiedBeforeNs: r.modifiedBeforeNanos,
+		Collection: r.target.Name, Path: []byte(r.target.Path), LinkTargets: linkTargets, SnapshotId: r.result.SnapshotID,
+		ModifiedBeforeNs: r.modifiedBeforeNanos,
 	}
 	open := func(ctx context.Context) (grpc.ServerStreamingClient[pb.ArchiveProgress], error) {
 		return call(pb.NewArchivesClient(r.client.profile.Core), ctx, proto.CloneOf(request))
 	}
 	err := watchdog.ReadStream(ctx, r.client.options.Timeout, open, func(progress *pb.ArchiveProgress) error {
+		if isPage := progress.IsLast || len(progress.ResumeAt) > 0; isPage && len(linkTargets) > 0 && !progress.IsForLinkTargets {
+			return errNoLinkTargetSupport
+		}
 		for _, failure := range progress.Failures {
 			r.addFailure(FileFailure{Path: string(failure.Path), Err: errcode.FromFailure(failure.Failure)})
 		}
@@ -198,13 +226,23 @@ func (r *archiveRun) checkFragments(ctx context.Context) error {
 }
 
 func (r *archiveRun) readCopies(ctx context.Context) error {
+	err := r.readSubtreeCopies(ctx, r.target.Path, func([]byte) bool { return true })
+	if err != nil || len(r.linkTargets) == 0 {
+		return err
+	}
+	return r.readSubtreeCopies(ctx, getCommonAncestor(r.linkTargets), func(path []byte) bool {
+		return r.linkTargets.CoversPath(string(path)) && !names.IsWithin(path, []byte(r.target.Path))
+	})
+}
+
+func (r *archiveRun) readSubtreeCopies(ctx context.Context, subtree string, isSelected func(path []byte) bool) error {
 	var mutex sync.Mutex
 	var failures []FileFailure
-	_, err := r.client.verifyCopies(ctx, r.target, VerifyOptions{
+	_, err := r.client.verifyCopies(ctx, Target{Name: r.target.Name, Path: subtree}, VerifyOptions{
 		SnapshotID: r.result.SnapshotID,
 		ignoresEntry: func(entry *pb.Entry) bool {
 			isTooNew := r.modifiedBeforeNanos != nil && entry.GetFile().GetMtimeNs() >= *r.modifiedBeforeNanos
-			return isTooNew || entry.IsArchiveOnly || !r.hasPassed(entry.Path)
+			return isTooNew || entry.IsArchiveOnly || !isSelected(entry.Path) || !r.hasPassed(entry.Path)
 		},
 		ReportProgress: func(result VerifyResult) { r.reportProgress("read back", result.ReadBytes, r.heldBytes) },
 	}, func(path []byte, err error) {
@@ -236,6 +274,24 @@ func (r *archiveRun) readBackupProgress(ctx context.Context, isProbe bool) error
 	})
 }
 
+// scanTarget updates the index for the target and for r.linkTargets, which it replaces.
+func (r *archiveRun) scanTarget(ctx context.Context, request *pb.InspectRequest, visit func(*pb.InspectProgress)) error {
+	request.Path, request.ModifiedBeforeNs, request.FollowsLinks = []byte(r.target.Path), r.modifiedBeforeNanos, r.target.Path != ""
+	beginAttempt := func() { r.linkTargets = symlink.NeededPaths{} }
+	return r.client.inspectPath(ctx, r.collection, request, beginAttempt, func(progress *pb.InspectProgress) {
+		for _, path := range progress.LinkTargets {
+			r.linkTargets[string(path)] = true
+		}
+		visit(progress)
+	})
+}
+
+// findLinkTargets also keeps the hold from reviving a file that was deleted during the upload. Only the findings of the last
+// scan count.
+func (r *archiveRun) findLinkTargets(ctx context.Context) error {
+	return r.scanTarget(ctx, &pb.InspectRequest{}, func(*pb.InspectProgress) {})
+}
+
 // inspectOriginals follows the long steps, so that the index has what was written meanwhile.
 func (r *archiveRun) inspectOriginals(ctx context.Context) error {
 	reportWarning := deduplicateFailures(r.options.ReportWarning)
@@ -243,21 +299,56 @@ func (r *archiveRun) inspectOriginals(ctx context.Context) error {
 		reportWarning = func(FileFailure) {}
 	}
 	isExcluded := map[uint64]bool{} // The agent may scan more than once.
-	request := &pb.InspectRequest{Path: []byte(r.target.Path), ModifiedBeforeNs: r.modifiedBeforeNanos}
-	return r.client.inspectPath(ctx, r.collection, request, func() {},
-		func(progress *pb.InspectProgress) {
-			for _, failure := range progress.Failures {
-				r.addFailure(FileFailure{Path: string(failure.Path), Err: errcode.FromFailure(failure.Failure)})
+	request := &pb.InspectRequest{
+		FindsWriters: !r.options.AcceptsWriters, AcceptsExcluded: r.options.AcceptsExcluded, AcceptsAttributes: r.options.AcceptsAttributes,
+	}
+	return r.scanTarget(ctx, request, func(progress *pb.InspectProgress) {
+		for _, failure := range progress.Failures {
+			r.recordFailure(FileFailure{Path: string(failure.Path), Err: errcode.FromFailure(failure.Failure)}, !progress.IsOmission)
+		}
+		for _, warning := range progress.Warnings {
+			reportWarning(FileFailure{Path: string(warning.Path), Err: errcode.FromFailure(warning.Failure)})
+		}
+		for _, path := range progress.ExcludedPaths {
+			isExcluded[xxhash.Sum64(path)] = true
+			r.result.ExcludedCount = uint64(len(isExcluded))
+			// An agent of an earlier release names the path only here.
+			finding := FileFailure{Path: string(path), Err: errors.New("it is excluded from the collection, and so not archived")}
+			if r.options.AcceptsExcluded {
+				reportWarning(finding)
+			} else {
+				r.addFailure(finding)
 			}
-			for _, warning := range progress.Warnings {
-				reportWarning(FileFailure{Path: string(warning.Path), Err: errcode.FromFailure(warning.Failure)})
-			}
-			for _, path := range progress.ExcludedPaths {
-				isExcluded[xxhash.Sum64(path)] = true
-				r.result.ExcludedCount = uint64(len(isExcluded))
-				reportWarning(FileFailure{Path: string(path), Err: errors.New("it is excluded from the collection, and so not archived")})
-			}
-		})
+		}
+	})
+}
+
+// loadCollection precedes the last scan, so that confirmCollection has the registration that this scan has used.
+func (r *archiveRun) loadCollection(ctx context.Context) error {
+	info, err := lookUp(ctx, r.client, func(ctx context.Context, _ *pb.Consistency) (*pb.NameInfo, error) {
+		return r.client.catalog.GetName(ctx, &pb.GetNameRequest{Name: r.target.Name, Consistency: &pb.Consistency{Linearizable: true}})
+	})
+	if err != nil {
+		return err
+	}
+	if len(info.Collections) != 1 || info.Collections[0].Id != r.collection.Id {
+		return errcode.New(errcode.Conflict, "%q has become the name of other data during the archive", r.target.Name)
+	}
+	r.collection = info.Collections[0]
+	return nil
+}
+
+// confirmCollection fails if entries that the last scan has indexed may have left the index before confirmFiles read them.
+func (r *archiveRun) confirmCollection(ctx context.Context) error {
+	scanned := r.collection
+	if err := r.loadCollection(ctx); err != nil {
+		return err
+	}
+	if now := r.collection; now.Incarnation != scanned.Incarnation || now.MoveCount != scanned.MoveCount || !slices.Equal(now.Excludes, scanned.Excludes) {
+		return errcode.New(errcode.Conflict, "collection %q has been unpublished, moved or given other exclusions during the archive; "+
+			"keep the originals and run it again", r.target.Name)
+	}
+	return nil
 }
 
 func (r *archiveRun) countFile(path string, size uint64) error {
@@ -276,7 +367,7 @@ func (r *archiveRun) confirmFiles(ctx context.Context) error {
 		if len(progress.Sizes) != len(progress.Paths) {
 			return errcode.New(errcode.Other, "the core sent %d paths and %d sizes", len(progress.Paths), len(progress.Sizes))
 		}
-		for i := 0; i < len(progress.Paths) && err == nil; i++ {
+		for i := 0; i < len(progress.Paths) && err == nil && !progress.IsForLinkTargets; i++ {
 			err = r.countFile(string(progress.Paths[i]), progress.Sizes[i])
 		}
 		return err

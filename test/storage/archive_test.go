@@ -75,7 +75,7 @@ func TestOnlyUnprotectArchivedEndsTheHold(t *testing.T) {
 		f.runAsOwner("publish", f.root, "--name", "lab")
 		require.Contains(t, string(f.requireOwnerExit(3, "unprotect", "lab:runs").Stderr), "unprotect --archived")
 
-		// A new file, a file in the place of a directory, an exclusion and an unpublish only hide it.
+		// A new file, a file in the place of a directory, an exclusion and an unpublish end no hold.
 		archivedPaths := []string{"runs/2025/a.raw", "runs/2025/deep/b.raw", "runs/2026/c.raw"}
 		expected := maps.Clone(f.files)
 		f.writeFile("runs/2025", []byte("a file"))
@@ -86,6 +86,11 @@ func TestOnlyUnprotectArchivedEndsTheHold(t *testing.T) {
 		time.Sleep(2 * retentionPeriod)
 		f.removeOriginals("runs")
 		f.runAsOwner("publish", f.root, "--name", "lab", "--exclude", "deep/")
+		require.Equal(t, []string{"runs/2025/a.raw"}, f.listPaths("ls", "-r", "lab:runs"), "c.raw has been replaced")
+		f.runAsOwner("fetch", "lab:runs/2026/c.raw", f.root, "--snapshot", "0")
+		f.runAsOwner("publish", f.root, "--name", "lab")
+		f.removeOriginals("runs")
+		f.runAsOwner("publish", f.root, "--name", "lab")
 		require.Equal(t, []string{"runs/2025/a.raw", "runs/2026/c.raw"}, f.listPaths("ls", "-r", "lab:runs"))
 		f.runAsOwner("unpublish", "lab")
 		f.requireOwnerExit(3, "ls", "lab:runs")
@@ -126,11 +131,12 @@ func TestArchiveNamesWhatNoCopyKeeps(t *testing.T) {
 		f.writeFile("runs/scratch.tmp", []byte("excluded"))
 		f.writeFile("runs/.snapshots/old", []byte("skipped"))
 		f.runAsOwner("publish", f.root, "--name", "lab", "--exclude", "*.tmp")
-		result := f.requireOwnerExit(1, "archive", "lab:runs", "--json")
+		result := f.requireOwnerExit(1, "archive", "lab:runs", "--json", "--accept-loss", "excluded")
 		require.Equal(t, []struct{ Path string }{{"runs/.snapshots"}}, f.decodeLines(result)[0].Failures)
 
 		f.runAsOwner("publish", f.root, "--name", "lab", "--exclude", ".snapshots")
-		result = f.runAsOwner("archive", "lab:runs", "--json")
+		require.ElementsMatch(t, []string{"runs/.snapshots", "runs/scratch.tmp"}, f.listFailedPaths(1, "archive", "lab:runs"))
+		result = f.runAsOwner("archive", "lab:runs", "--json", "--accept-loss", "excluded")
 		require.EqualValues(t, 2, f.decodeLines(result)[0].ExcludedCount)
 		require.Equal(t, 5, strings.Count(string(result.Stderr), "several hard links"))
 		require.Regexp(t, `"runs/pipe": a device`, string(result.Stderr))

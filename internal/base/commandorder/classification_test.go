@@ -29,7 +29,7 @@ var unorderedMethods = map[string]string{
 	"it reads grants, descriptions or guests": `ListGroups GetGrants ListOwnedNames AuthorizeManager GetDescription
 		SearchProjects AuthenticateGuest GetWebEndpoint`,
 	"it reports on stored data, and logs at most what the state implies": `GetTotals CheckArchive BackUpArchive
-		ConfirmArchive CheckArchivedPaths InspectPath GetUsage`,
+		ConfirmArchive CheckArchivedPaths ListArchivedNodes InspectPath GetUsage`,
 	"it names a job, which never becomes active again, or only reads jobs": `BeginJobAttempt ReportJob ListJobs WakeJobs`,
 	"it names a history, and only a restore opposes it":                    `ConfirmSite ConfirmNames`,
 	"it reads the suspension, or passes its command on": `GetRestoreStatus DescribeCollection CheckCollection

@@ -25,7 +25,7 @@ func ParseTemporaryName(name string) (nameHash uint64, isTemporary bool) {
 
 // IsAlwaysExcluded reports whether no collection indexes, serves or shares the entry at path. Such an entry has the content
 // or the names of other files, whose exclusions, regions and removals do not match its path.
-func IsAlwaysExcluded(path string) bool {
+func IsAlwaysExcluded(path string, isDirectory bool) bool {
 	if strings.Contains(path, ".fedstore-") {
 		for name := range strings.SplitSeq(path, "/") {
 			if _, isTemporary := ParseTemporaryName(name); isTemporary || name == MirrorDirectoryName {
@@ -33,5 +33,5 @@ func IsAlwaysExcluded(path string) bool {
 			}
 		}
 	}
-	return isUnlinkedFile(path)
+	return !isDirectory && isUnlinkedFile(path)
 }

@@ -17,6 +17,7 @@ func (c commands) newArchiveCommand() *cobra.Command {
 	var options client.ArchiveOptions
 	var minAge time.Duration
 	var printsPaths bool
+	var acceptedLosses []string
 	summary := "Save, hold and verify files, so that they stay listed and shared after you delete their originals"
 	archive := c.newTargetCommand("archive COLLECTION:PATH", summary, 1,
 		func(ctx context.Context, user *client.Client, target client.Target, _ []string) error {
@@ -25,6 +26,9 @@ func (c commands) newArchiveCommand() *cobra.Command {
 			}
 			if printsPaths && options.DryRun {
 				return errcode.New(errcode.Invalid, "--null prints the files that may be deleted, which --dry-run cannot tell")
+			}
+			if err := acceptLosses(&options, acceptedLosses); err != nil {
+				return err
 			}
 			if minAge != 0 {
 				options.ModifiedBefore = time.Now().Add(-minAge)
@@ -53,7 +57,25 @@ func (c commands) newArchiveCommand() *cobra.Command {
 	command.AddDurationFlag(archive.Flags(), &minAge, "older-than", 0, "only the files whose modification is longer ago, such as 90d")
 	archive.Flags().BoolVar(&options.DryRun, "dry-run", false, "scan, and list the files without saving or holding them")
 	archive.Flags().BoolVarP(&printsPaths, "null", "0", false, "print the path of each original that may be deleted, followed by NUL")
+	archive.Flags().StringSliceVar(&acceptedLosses, "accept-loss", nil,
+		"do not fail for these `KINDS` of data that no copy keeps: excluded, attributes or open-files (repeatable)")
 	return archive
+}
+
+func acceptLosses(options *client.ArchiveOptions, kinds []string) error {
+	for _, kind := range kinds {
+		switch kind {
+		case "excluded":
+			options.AcceptsExcluded = true
+		case "attributes":
+			options.AcceptsAttributes = true
+		case "open-files":
+			options.AcceptsWriters = true
+		default:
+			return errcode.New(errcode.Invalid, "--accept-loss is %q, expected excluded, attributes or open-files", kind)
+		}
+	}
+	return nil
 }
 
 func formatArchiveResult(result client.ArchiveResult, options client.ArchiveOptions, isComplete bool) (map[string]any, string) {

@@ -13,13 +13,15 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/symlink"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/indexer"
 	"github.com/fedstore/fedstore/internal/server/agent/linktree"
 	"github.com/fedstore/fedstore/internal/server/agent/originals"
 )
 
-// inspection sends the findings of one scan.
+// inspection sends the findings of one scan. Whatever the deletion of the request's path would lose although the index
+// is saved is a failure, unless the request accepts that loss.
 type inspection struct {
 	request    *pb.InspectRequest
 	collection *pb.Collection
@@ -53,10 +55,13 @@ func (a *agent) InspectPath(request *pb.InspectRequest, stream pb.Agent_InspectP
 			i.reportFailure(path, errcode.New(errcode.Corrupt, "it is being written"))
 			a.indexer.QueueChange(u.Name, path, 0)
 		}
+		if request.FindsWriters {
+			job.ReportWriter = i.reportWriter
+		}
 		if position, err = u.UpdateIndex(ctx, update); err != nil || !request.FollowsLinks {
 			return err
 		}
-		targetPosition, err := linktree.ScanLinkTargets(ctx, u, update, i.reportLinkTargets, func(string, error) {})
+		targetPosition, err := linktree.ScanLinkTargets(ctx, u, update, i.isLinkSelected, i.reportLinkTargets, i.reportUnresolvedLink)
 		position = cmp.Or(targetPosition, position)
 		return err
 	})
@@ -92,6 +97,39 @@ func (i *inspection) reportLinkTargets(paths, _ []string) error {
 	return nil
 }
 
+// isLinkSelected selects every link of a directory that another link leads to.
+func (i *inspection) isLinkSelected(path string) bool {
+	return !i.isWithinPath(path) || i.isSelected(path)
+}
+
+func (i *inspection) isWithinPath(path string) bool {
+	return names.IsWithin([]byte(path), i.request.Path)
+}
+
+func (i *inspection) reportUnresolvedLink(path string, reason error) {
+	if !errors.Is(reason, symlink.ErrExternal) { // The scan reports that.
+		i.reportWarning(path, "only the link is archived, because "+reason.Error())
+	}
+}
+
+func (i *inspection) reportWarning(path, reason string) {
+	i.sendProgress(&pb.InspectProgress{Warnings: newFileFailures(path, errors.New(reason))})
+}
+
+// reportLoss names the value of --accept-loss that sets isAccepted.
+func (i *inspection) reportLoss(path, reason, flagValue string, isAccepted bool) {
+	if isAccepted {
+		i.reportWarning(path, reason)
+		return
+	}
+	err := errcode.New(errcode.Other, "%s; move it away, or give --accept-loss %s", reason, flagValue)
+	i.sendProgress(&pb.InspectProgress{Failures: newFileFailures(path, err), IsOmission: true})
+}
+
+func (i *inspection) reportWriter(path string) {
+	i.reportFailure(path, errcode.New(errcode.Corrupt, "it is open for writing; close it, or give --accept-loss open-files"))
+}
+
 // isSelected is false for a file that is too new.
 func (i *inspection) isSelected(path string) bool {
 	if i.request.ModifiedBeforeNs == nil {
@@ -99,6 +137,15 @@ func (i *inspection) isSelected(path string) bool {
 	}
 	info, err := os.Lstat(filepath.Join(string(i.collection.Root), path))
 	return err != nil || info.IsDir() || info.ModTime().Before(time.Unix(0, *i.request.ModifiedBeforeNs))
+}
+
+// isNewDirectory selects a directory that is too new to be deleted itself, although it may have selected entries.
+func (i *inspection) isNewDirectory(path string) bool {
+	if i.request.ModifiedBeforeNs == nil {
+		return false
+	}
+	info, err := os.Lstat(filepath.Join(string(i.collection.Root), path))
+	return err == nil && info.IsDir() && !info.ModTime().Before(time.Unix(0, *i.request.ModifiedBeforeNs))
 }
 
 func newFileFailures(path string, err error) []*pb.FileFailure {
@@ -125,9 +172,11 @@ func (i *inspection) reportOmittedContent(path, reason string) {
 
 func (i *inspection) reportOmission(path string, kind dataset.OmissionKind) {
 	switch {
-	case !names.IsWithin([]byte(path), i.request.Path) || !i.isSelected(path):
+	case !i.isWithinPath(path) || !i.isSelected(path):
+	case kind.OmitsAttributes:
+		i.reportLoss(path, kind.Message, "attributes", i.request.AcceptsAttributes || i.isNewDirectory(path))
 	case !kind.OmitsContent:
-		i.sendProgress(&pb.InspectProgress{Warnings: newFileFailures(path, errors.New(kind.Message))})
+		i.reportWarning(path, kind.Message)
 	case !i.isExcludedByOwner(path, true):
 		i.reportOmittedContent(path, kind.Message)
 	}
@@ -137,12 +186,17 @@ func (i *inspection) reportSkipped(path string, entryType pb.EntryType) {
 	isDirectory := entryType == pb.EntryType_ENTRY_TYPE_DIRECTORY
 	_, name := dataset.SplitPath(path)
 	switch {
-	case !i.isSelected(path):
+	case !i.isWithinPath(path) || !i.isSelected(path):
 	case i.isExcludedByOwner(path, isDirectory):
+		if !i.request.AcceptsExcluded { // The client warns.
+			i.reportLoss(path, "it is excluded from the collection, and so not archived", "excluded", false)
+		}
 		i.sendProgress(&pb.InspectProgress{ExcludedPaths: [][]byte{[]byte(path)}})
 	case entryType == dataset.TypeSpecial:
-		i.sendProgress(&pb.InspectProgress{Warnings: newFileFailures(path, errors.New("a device, FIFO or socket is not kept"))})
-	case isDirectory && dataset.IsSnapshotDirectory(name), names.IsAlwaysExcluded(name): // An omission, or not the owner's data.
+		i.reportWarning(path, "a device, FIFO or socket is not kept")
+	case isDirectory && dataset.IsSnapshotDirectory(name): // The scan reports an omission.
+	case names.IsAlwaysExcluded(name, isDirectory):
+		i.reportLoss(path, "it has the name of a temporary file, and so is not archived", "excluded", i.request.AcceptsExcluded)
 	default:
 		i.reportOmittedContent(path, "skipped because it belongs to the agent")
 	}

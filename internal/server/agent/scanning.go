@@ -105,7 +105,7 @@ func (s scanningServer) ScanPaths(request *pb.ScanRequest, stream scanStream) er
 			s.agent.indexer.QueueChange(u.Name, path, 0)
 		}
 		if _, err = u.UpdateIndex(ctx, update); err == nil && request.FollowsLinks {
-			_, err = linktree.ScanLinkTargets(ctx, u, update, func(_, _ []string) error { return nil }, func(string, error) {})
+			_, err = linktree.ScanLinkTargets(ctx, u, update, nil, func(_, _ []string) error { return nil }, func(string, error) {})
 		}
 		epoch, sequence, position := update.Epoch.Session.GetAcknowledged()
 		if result.Position = cmp.Or(position, &pb.Position{}); request.ChecksEpoch {

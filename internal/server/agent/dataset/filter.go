@@ -48,7 +48,7 @@ func (f *Filter) IsExcluded(path string, isDirectory bool) bool {
 		return false
 	}
 	_, name := SplitPath(path)
-	isExcluded := isDirectory && IsSnapshotDirectory(name) || names.IsAlwaysExcluded(name) ||
+	isExcluded := isDirectory && IsSnapshotDirectory(name) || names.IsAlwaysExcluded(name, isDirectory) ||
 		slices.Contains(f.privatePaths, path)
 	for _, pattern := range f.patterns {
 		if pattern.MatchesEntry(path, isDirectory) {

@@ -37,12 +37,14 @@ type OmissionKind struct {
 	NamesEveryPath bool
 	// OmitsContent means that bytes at or beneath the path are left out.
 	OmitsContent bool
+	// OmitsAttributes means that an ACL or attributes that a user has set are left out.
+	OmitsAttributes bool
 }
 
 // OmissionKinds is indexed by the results of Omissions.ListIndexes.
 var OmissionKinds = [OmissionCount]OmissionKind{
-	{Name: "acl", Message: "its ACL is not kept; its mode has the permissions of the owning group, not the ACL's mask"},
-	{Name: "extended_attributes", Message: "its extended attributes are not kept"},
+	{Name: "acl", OmitsAttributes: true, Message: "its ACL is not kept; its mode has the permissions of the owning group, not the ACL's mask"},
+	{Name: "extended_attributes", OmitsAttributes: true, Message: "its extended attributes are not kept"},
 	{Name: "external_link", NamesEveryPath: true,
 		Message: "the symbolic link leaves the collection; the link is indexed, but not its target"},
 	{Name: "growing_file", NamesEveryPath: true, OmitsContent: true,

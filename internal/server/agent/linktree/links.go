@@ -77,13 +77,14 @@ func (l *ResolvedLink) ToMessage(filter *dataset.Filter) *pb.ResolvedLink {
 }
 
 // ScanLinkTargets follows UpdateIndex(update) within RunExclusive. It scans what the symbolic links within
-// update.targets need from the rest of the collection, and what the links in those directories need.
+// update.targets need from the rest of the collection, and what the links in those directories need. Archived entries
+// without an original count as links and as targets. selectsLink, if set, leaves out links.
 //
 // visitTargets receives each batch of scanned files and subtrees in byte order, with its traversed directories. A file
 // may recur in a later batch. reportUnresolved names the links that do not end in the collection. A target that cannot
 // be examined is a failure of update.job. The position is nil without targets.
 func ScanLinkTargets(
-	ctx context.Context, u *indexer.Updater, update indexer.Update,
+	ctx context.Context, u *indexer.Updater, update indexer.Update, selectsLink func(path string) bool,
 	visitTargets func(paths, traversedDirectories []string) error, reportUnresolved func(path string, reason error),
 ) (position *pb.Position, err error) {
 	job, release, err := u.PrepareJob(ctx, update)
@@ -93,10 +94,18 @@ func ScanLinkTargets(
 	defer release()
 	covered, pending := maps.Clone(update.Targets), update.Targets
 	update.ConfirmsEpoch, update.IsIndexEmpty = false, false
+	tree := newCurrentTree(OriginTree{Updater: u, Collection: update.Collection, Job: job}, func(targets map[string]scan.Scope) (err error) {
+		update.Targets = targets
+		position, err = u.UpdateIndex(ctx, update)
+		return err
+	})
 	for len(pending) > 0 {
 		directories := map[string]scan.Scope{}
-		err := scanLinkBatches(job, pending, func(paths []string) error {
-			links, err := OriginTree{Updater: u, Collection: update.Collection, Job: job}.ResolveLinks(ctx, paths)
+		err := tree.ScanLinks(ctx, pending, func(paths []string) error {
+			if selectsLink != nil {
+				paths = slices.DeleteFunc(paths, func(path string) bool { return !selectsLink(path) })
+			}
+			links, err := tree.ResolveLinks(ctx, paths)
 			if err != nil {
 				return err
 			}

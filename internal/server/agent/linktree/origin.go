@@ -28,6 +28,8 @@ type OriginTree struct {
 	PrefersIndex, FallsBackToIndex bool
 	// IsUnscanned makes ScanLinks find the links that the index lacks too.
 	IsUnscanned bool
+	// archivedNodes stand for entries that the file system lacks.
+	archivedNodes map[string]symlink.Node
 }
 
 // unreadableError ends a chain at an entry that may exist.
@@ -122,6 +124,9 @@ func (t OriginTree) getNode(ctx context.Context, path string) (symlink.Node, err
 	node, err := t.readNode(path)
 	if dataset.IsAbsent(err) || errors.Is(err, syscall.ENAMETOOLONG) {
 		if !scan.IsOnMissingMount(t.Job.Root, t.Job.Cache, &t.MountProbes, path) {
+			if node, isArchived := t.archivedNodes[path]; isArchived {
+				return node, nil
+			}
 			return node, symlink.ErrDangling
 		}
 		err = originals.ErrMissingMount

@@ -127,7 +127,7 @@ func (s *Source) OpenFile(ctx context.Context, file *pb.FileVersion) (content.Bl
 	}
 	if s.purpose == PurposeRegeneration {
 		file = s.service.locateOriginal(ctx, file)
-	} else if names.IsAlwaysExcluded(string(file.Path)) { // A project may have pinned it through an earlier release.
+	} else if names.IsAlwaysExcluded(string(file.Path), false) { // A project may have pinned it through an earlier release.
 		return nil, s.service.handleReadError(file, syscall.ENOENT)
 	}
 	reader := &fileReader{service: s.service, ctx: ctx, file: file, observeRewrite: s.observeRewrite}

@@ -213,8 +213,13 @@ func (j *protectJob) scanInEpoch(
 	if update.ObserveChanges = nil; preview != nil && len(failed.paths) == 0 {
 		candidates = preview.getCandidates()
 	}
-	if err := visitPaths([]string{path}, nil); err != nil || update.Job.Counts.LinkCount.Load() == 0 {
+	if err := visitPaths([]string{path}, nil); err != nil {
 		return err
+	}
+	if update.Job.Counts.LinkCount.Load() == 0 {
+		if hasLinks, err := linktree.HasArchivedLinks(ctx, u, update.Collection, path); !hasLinks {
+			return err
+		}
 	}
 	update.Targets = map[string]scan.Scope{path: scan.ScopeSubtree}
 	visitTargets := func(paths, traversedDirectories []string) error {
@@ -223,6 +228,6 @@ func (j *protectJob) scanInEpoch(
 		}
 		return visitPaths(paths, traversedDirectories)
 	}
-	_, err = linktree.ScanLinkTargets(ctx, u, update, visitTargets, j.reporter.addLinkWarning)
+	_, err = linktree.ScanLinkTargets(ctx, u, update, nil, visitTargets, j.reporter.addLinkWarning)
 	return err
 }

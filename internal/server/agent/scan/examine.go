@@ -42,7 +42,7 @@ type examiner struct {
 // returns only errors of the cache.
 func (e *examiner) examinePath(path string, old *statcache.Record) error {
 	// A path that is excluded whatever its type needs no stat, which could fail or hang.
-	if e.Filter.IsExcluded(path, false) {
+	if e.Filter.IsExcluded(path, false) && e.Filter.IsExcluded(path, true) {
 		e.addResult(path, old, nil)
 		return nil
 	}
@@ -50,11 +50,15 @@ func (e *examiner) examinePath(path string, old *statcache.Record) error {
 	var stat dataset.Stat
 	err := e.enterDirectory(directoryPath)
 	if err == nil {
+		if e.ReportWriter != nil && !e.Filter.IsExcluded(path, false) {
+			e.reportWriter(path, name)
+		}
 		stat, err = e.getStat(e.directory, name)
 	}
 	isDirectory := stat.Type == pb.EntryType_ENTRY_TYPE_DIRECTORY
 	switch {
-	case err != nil && (old == nil || old.Type.IsDirectory()) && e.Filter.IsExcluded(path, true):
+	case err != nil && (old == nil || old.Type.IsDirectory()) && e.Filter.IsExcluded(path, true),
+		err != nil && (old == nil || !old.Type.IsDirectory()) && e.Filter.IsExcluded(path, false):
 		e.addResult(path, old, nil)
 	case err != nil:
 		e.handleStatError(path, old, err)

@@ -109,6 +109,8 @@ type Job struct {
 	ReportFailure func(path string, err error)
 	// ReportUnstable names a file that was skipped because it is being written.
 	ReportUnstable func(path string)
+	// ReportWriter, if set, names each file that is open for writing, changed or not. That costs an open of every file.
+	ReportWriter func(path string)
 	// ReportOmission, if set, names a path that the index does not describe completely.
 	ReportOmission func(path string, kind dataset.OmissionKind)
 	// NamesEveryOmission passes every path to ReportOmission, and not only examples.

@@ -97,5 +97,8 @@ func guardReports(job Job) Job {
 	if job.ReportSkipped != nil {
 		guarded.ReportSkipped = func(path string, entryType pb.EntryType) { report(func() { job.ReportSkipped(path, entryType) }) }
 	}
+	if job.ReportWriter != nil {
+		guarded.ReportWriter = func(path string) { report(func() { job.ReportWriter(path) }) }
+	}
 	return guarded
 }

@@ -16,7 +16,7 @@ func TestArchiveAndQuotaCallsRefuseOtherRoles(t *testing.T) {
 	f := newFixture(t)
 	permittedRoles := map[string]string{
 		"HoldArchive": "user", "CheckArchive": "user", "BackUpArchive": "user", "ConfirmArchive": "user", "CheckArchivedPaths": "agent",
-		"GetUsage": "user admin", "SetQuota": "admin",
+		"ListArchivedNodes": "agent", "GetUsage": "user admin", "SetQuota": "admin",
 	}
 	for _, role := range []principal.Role{
 		principal.RoleUser, principal.RoleAdmin, principal.RoleAgent, principal.RoleCore, principal.RoleGateway, principal.RoleStore,

@@ -276,8 +276,9 @@ func (s *itemSource) scanDurableVersions(ctx context.Context, path []byte, visit
 			return err
 		}
 		for _, entry := range result.Entries {
-			if names.IsAlwaysExcluded(string(entry.Path)) || slices.ContainsFunc(exclusions, func(exclusion names.Exclusion) bool {
-				return exclusion.CoversEntry(entry.Path, entry.File.Type.IsDirectory())
+			isDirectory := entry.File.Type.IsDirectory()
+			if names.IsAlwaysExcluded(string(entry.Path), isDirectory) || slices.ContainsFunc(exclusions, func(exclusion names.Exclusion) bool {
+				return exclusion.CoversEntry(entry.Path, isDirectory)
 			}) {
 				continue
 			}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/symlink"
@@ -68,14 +69,15 @@ func (s *itemSource) resolveInSource(ctx context.Context, links []*pb.FileVersio
 }
 
 // isTargetArchived reports whether a link dangles at its origin only because chain, its resolution in the source, leads to
-// an archived entry without an original.
+// or through an archived entry. The index may still have its deleted original.
 func (s *itemSource) isTargetArchived(atOrigin *pb.ResolvedLink, chain *linktargets.LinkChain) bool {
 	absent := atOrigin.AbsentTarget
-	if len(absent) == 0 || chain.Err != nil || selectsDurableVersions(s.message) || !slices.Contains(chain.ListTargets(), string(absent)) {
+	if len(absent) == 0 || chain.Err != nil || selectsDurableVersions(s.message) {
 		return false
 	}
-	hash, _ := s.entries.FindHash(absent) // Close reports a failed read.
-	return hash != nil && s.entries.IsArchiveOnly()
+	return slices.ContainsFunc(chain.ListTargets(), func(target string) bool {
+		return names.IsWithin(absent, []byte(target)) && s.entries.IsArchived([]byte(target))
+	})
 }
 
 func (s *itemSource) openSelectedSnapshot(ctx context.Context) (*listing.SnapshotCursor, error) {

@@ -54,7 +54,9 @@ func (s *Service) CheckArchive(request *pb.ArchiveRequest, stream progressStream
 	c := &fragmentCheck{pagePipeline: s.newPagePipeline(collection, request, stream), storeLock: make(chan struct{}, 1)}
 	return c.runPages(func(r *pageReader, start []byte, progress *pb.ArchiveProgress) (pageFinisher, error) {
 		files, err := r.listSelectedFiles(start, progress)
-		return func(ctx context.Context) error { return c.checkFiles(ctx, files, progress) }, err
+		return func(ctx context.Context) error {
+			return c.checkFiles(ctx, slices.DeleteFunc(files, isParent), progress)
+		}, err
 	})
 }
 

@@ -62,7 +62,7 @@ func (s *Service) waitForKey(ctx context.Context, keyID uint64) error {
 // listUnchangedFiles returns one page of the selected originals that the snapshot has, and adds the others to progress.
 func (r *pageReader) listUnchangedFiles(start []byte, progress *pb.ArchiveProgress) (files []*pb.FileVersion, err error) {
 	progress.ResumeAt, err = r.walkPage(r.current, start, func(path []byte) (bool, error) {
-		if r.current.IsParent() || r.current.IsArchiveOnly() {
+		if r.current.IsArchiveOnly() {
 			return false, nil
 		}
 		original, err := r.current.GetFile()
@@ -72,6 +72,10 @@ func (r *pageReader) listUnchangedFiles(start []byte, progress *pb.ArchiveProgre
 		saved, isMissing, err := r.findEntry(path)
 		if err != nil {
 			return false, err
+		}
+		// The entries of a parent change its mtime, and fail by themselves.
+		if isParent(original) && (saved == nil || saved.Mode == original.Mode) {
+			return false, nil
 		}
 		if isMissing || !proto.Equal(saved, original) {
 			addFailure(progress, path, errcode.Corrupt, "it has appeared or changed during the archive, or could not be saved")

@@ -31,7 +31,7 @@ func (s *Service) HoldArchive(request *pb.ArchiveRequest, stream progressStream)
 		return err
 	}
 	// The record comes first, because a hold takes effect even if its caller has left.
-	if err := s.callers.RecordChange(collection.Owner, "archive", collection, [][]byte{request.Path}); err != nil {
+	if err := s.callers.RecordChange(collection.Owner, "archive", collection, listSubtrees(request)); err != nil {
 		return err
 	}
 	return s.newPagePipeline(collection, request, stream).runPages(func(r *pageReader, start []byte, progress *pb.ArchiveProgress) (pageFinisher, error) {

@@ -39,17 +39,21 @@ func (p *pagePipeline) sendProgress(progress *pb.ArchiveProgress) error {
 // runPages calls readPage with a new pageReader and the start of each page, until it leaves progress.ResumeAt nil. It
 // sends each progress once that page and all earlier ones have finished, so a client can resume after it.
 func (p *pagePipeline) runPages(readPage func(r *pageReader, start []byte, progress *pb.ArchiveProgress) (pageFinisher, error)) error {
+	ranges, err := newPathRanges(p.request)
+	if err != nil {
+		return err
+	}
 	pending, ctx := errgroup.WithContext(p.stream.Context())
 	pending.SetLimit(1 + maxPendingPageCount)
 	pending.Go(func() error {
 		lastSent := make(chan struct{})
 		close(lastSent)
 		for start := p.request.Start; ctx.Err() == nil; {
-			r, err := p.openPageReader(p.collection, p.request)
+			r, err := p.openPageReader(p.collection, p.request, ranges)
 			if err != nil {
 				return err
 			}
-			progress := &pb.ArchiveProgress{}
+			progress := &pb.ArchiveProgress{IsForLinkTargets: len(p.request.LinkTargets) > 0}
 			finishPage, err := readPage(r, start, progress)
 			if err = errors.Join(err, r.Close()); err != nil {
 				return err

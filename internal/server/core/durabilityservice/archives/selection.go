@@ -13,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/archived"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/index"
 )
 
 // maxPagePathBytes bounds the log entry and the reply of one page.
@@ -22,6 +23,7 @@ const maxPagePathBytes = 1 << 19
 type pageReader struct {
 	local.Snapshot
 	request    *pb.ArchiveRequest
+	ranges     pathRanges
 	collection *pb.Collection
 	shard      *consensus.View
 	current    *archived.Cursor
@@ -30,8 +32,8 @@ type pageReader struct {
 	stageID        uint64
 }
 
-func (s *Service) openPageReader(collection *pb.Collection, request *pb.ArchiveRequest) (_ *pageReader, err error) {
-	r := &pageReader{request: request, collection: collection}
+func (s *Service) openPageReader(collection *pb.Collection, request *pb.ArchiveRequest, ranges pathRanges) (_ *pageReader, err error) {
+	r := &pageReader{request: request, ranges: ranges, collection: collection}
 	if r.Snapshot, err = s.replica.OpenSnapshot(); err != nil {
 		return nil, err
 	}
@@ -39,6 +41,9 @@ func (s *Service) openPageReader(collection *pb.Collection, request *pb.ArchiveR
 	snapshot, err := contentstate.GetSnapshot(r.View, collection.Id, request.SnapshotId)
 	if r.stageID = snapshot.GetStageId(); snapshot == nil && err == nil {
 		err = errcode.New(errcode.Conflict, "snapshot %d has been pruned and deleted during the archive", request.SnapshotId)
+	}
+	if err == nil {
+		err = r.checkIncarnation()
 	}
 	if err == nil {
 		r.current, err = archived.NewCursor(r.shard, r.View, collection)
@@ -53,6 +58,15 @@ func (s *Service) openPageReader(collection *pb.Collection, request *pb.ArchiveR
 		return nil, errors.Join(err, r.Close())
 	}
 	return r, nil
+}
+
+// checkIncarnation fails once an unpublish has emptied the index, which would end a step early.
+func (r *pageReader) checkIncarnation() error {
+	incarnation, err := index.GetIncarnation(r.shard, r.collection)
+	if err == nil && incarnation > r.collection.Incarnation {
+		return errcode.New(errcode.NotFound, "collection %q has been unpublished during the archive", r.collection.Name)
+	}
+	return err
 }
 
 // Close returns the error, if any, that ended an iteration. A second call does nothing.
@@ -78,7 +92,7 @@ func (r *pageReader) Seek(target []byte) ([]byte, bool) { return r.paths.SeekPat
 // may keep its path, and reports whether it has used it.
 func (r *pageReader) walkPage(cursor names.PathCursor, start []byte, visit func(path []byte) (bool, error)) ([]byte, error) {
 	var visitedCount, usedCount, pathBytes int
-	for path := range names.WalkSubtree(cursor, r.request.Path, start) {
+	for path := range r.ranges.walkPaths(cursor, start) {
 		path = bytes.Clone(path)
 		if visitedCount == local.MaxPagePathCount || usedCount == contentstate.MaxCopyBatchSize || pathBytes >= maxPagePathBytes {
 			return path, nil
@@ -109,8 +123,9 @@ func (r *pageReader) isOldEnough(file *pb.FileVersion) bool {
 	return r.request.ModifiedBeforeNs == nil || file.MtimeNs < *r.request.ModifiedBeforeNs
 }
 
-// listSelectedFiles returns one page of the snapshot's selected entries, and adds the missing ones to progress. It leaves
-// out what an earlier archive holds and has no original, since the owner has nothing to delete there.
+// listSelectedFiles returns one page of the snapshot's selected entries that the index still has, and adds those that cannot
+// be archived to progress. So it leaves out what was deleted or replaced since the snapshot, and what an earlier archive
+// holds without an original. Of the parent directories it returns those whose entries are all such.
 func (r *pageReader) listSelectedFiles(start []byte, progress *pb.ArchiveProgress) (files []*pb.FileVersion, err error) {
 	progress.ResumeAt, err = r.walkPage(r, start, func(path []byte) (bool, error) {
 		file, isMissing, err := r.findEntry(path)
@@ -122,14 +137,28 @@ func (r *pageReader) listSelectedFiles(start []byte, progress *pb.ArchiveProgres
 			addFailure(progress, path, errcode.Corrupt, "it could not be saved")
 			return true, nil
 		}
-		if file.Type == pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY || !r.isOldEnough(file) {
+		if !r.isOldEnough(file) {
 			return false, nil
 		}
-		if hash, err := r.current.FindHash(path); err != nil || r.current.IsArchiveOnly() && bytes.Equal(hash, file.Hash) {
+		if hash, err := r.current.FindHash(path); err != nil || r.current.IsArchiveOnly() || !bytes.Equal(hash, file.Hash) {
 			return false, err
+		}
+		if isParent(file) && r.current.IsIndexed() && r.current.IsParent() {
+			return false, nil // listAncestors finds it.
+		}
+		if !file.Type.IsDirectory() {
+			if hidesArchive, err := r.current.HasLeafBeneath(path); hidesArchive || err != nil {
+				addFailure(progress, path, errcode.Conflict, "it would hide the archived files beneath its path even after its deletion; "+
+					"rename it, or release those with unprotect --archived")
+				return true, err
+			}
 		}
 		files = append(files, file)
 		return true, nil
 	})
 	return files, err
+}
+
+func isParent(file *pb.FileVersion) bool {
+	return file.Type == pb.EntryType_ENTRY_TYPE_PARENT_DIRECTORY
 }
