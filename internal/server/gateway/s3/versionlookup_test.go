@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/base/cache"
 	"github.com/fedstore/fedstore/internal/base/mirrorlog"
 	"github.com/fedstore/fedstore/internal/network/identity"
 )
@@ -40,5 +41,24 @@ func TestRunningGatewayNoticesEachLossOfItsCounters(t *testing.T) {
 		require.NoError(t, os.RemoveAll(filepath.Join(directory, counterDirectory)))
 		detector.RequireSizes(nil)
 		require.Greater(t, detector.latestLoss, previousLoss)
+	}
+}
+
+func TestKeyLacksRecordsOnceEachDiskWasReplaced(t *testing.T) {
+	// Later reports let the new counter outgrow the lost one.
+	for _, laterReportCount := range []int{0, 3} {
+		directories := []string{t.TempDir(), t.TempDir()}
+		log := NewVersionLog(directories, &identity.Clock{})
+		log.losses.counters, log.losses.counterName = mirrorlog.New(directories, counterDirectory), "1"
+		log.losses.lossAtIssue = cache.New[string, string](1)
+		log.losses.TakeSizes()
+		for _, directory := range directories {
+			require.False(t, log.mayLackRecords(testKey))
+			require.NoError(t, os.RemoveAll(filepath.Join(directory, counterDirectory)))
+		}
+		for range laterReportCount {
+			log.losses.TakeSizes()
+		}
+		require.True(t, log.mayLackRecords(testKey), "after %d reports", laterReportCount)
 	}
 }

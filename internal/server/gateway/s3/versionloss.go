@@ -68,6 +68,7 @@ func (d *lossDetector) appendToFile(name string, data []byte) uint64 {
 }
 
 func (d *lossDetector) TakeSizes() map[string]uint64 {
+	d.RequireSizes(nil) // A new counter would otherwise outgrow the lost one.
 	d.mutex.Lock()
 	name := d.counterName
 	d.mutex.Unlock()
@@ -114,8 +115,10 @@ func (d *lossDetector) RequireSizes(expectedSizes map[string]uint64) {
 	}
 }
 
+// getLatestLoss reads the counters, because the disks can be replaced while the gateway runs.
 func (l *VersionLog) getLatestLoss() (string, error) {
 	err := l.marks.LoadSizes()
+	l.losses.RequireSizes(nil)
 	l.losses.mutex.Lock()
 	defer l.losses.mutex.Unlock()
 	return l.losses.latestLoss, err
@@ -126,7 +129,6 @@ func newIssueEntry(loss string) client.Entry { return client.Entry{Path: "\x00is
 
 // RecordIssue exempts a new key from the earlier losses.
 func (l *VersionLog) RecordIssue(accessKeyID string) error {
-	l.losses.RequireSizes(nil)   // The disks may have been replaced since the start.
 	loss, _ := l.getLatestLoss() // A site without links still issues keys.
 	if loss == "" {
 		return nil
