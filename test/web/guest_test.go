@@ -50,7 +50,7 @@ func (g guestLink) getPath(t *testing.T, path string, headers ...string) reply {
 func (g guestLink) runWget(t *testing.T, filterOption, filterPattern string) (outputDirectory string) {
 	outputDirectory = t.TempDir()
 	output, err := exec.Command(findProgram(t, "wget"), "--no-config", "--no-proxy", "-q", "-r", "-nH", "--cut-dirs=3", "--ca-certificate", g.CAFile,
-		filterOption, filterPattern, "-P", outputDirectory, g.URL).CombinedOutput()
+		filterOption, filterPattern, "-P", outputDirectory, g.URL+"/").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return outputDirectory
 }
@@ -58,7 +58,7 @@ func (g guestLink) runWget(t *testing.T, filterOption, filterPattern string) (ou
 func TestGuestReadsOneTagAndLearnsNoOtherName(t *testing.T) {
 	t.Parallel()
 	files := map[string][]byte{
-		"1/2/3/4/5/6/7/deep": []byte("deep"), "<b>?#% ü.txt": []byte("special"), "index.html": []byte("<script>"), "large": simtest.GenerateBytes(1, 3<<20),
+		"1/2/3/4/5/6/7/deep": []byte("deep"), "<b>?#% ü.txt": []byte("special"), "index.html": []byte("<script>"), "1/2/index.html": []byte("report"), "large": simtest.GenerateBytes(1, 3<<20),
 	}
 	for i := range 520 {
 		files[fmt.Sprintf("many/%03d", i)] = nil
@@ -84,11 +84,19 @@ func TestGuestReadsOneTagAndLearnsNoOtherName(t *testing.T) {
 
 	t.Run("wget", func(t *testing.T) {
 		outputDirectory := guest.runWget(t, "--reject-regex", "many/[0-4]")
-		for _, path := range []string{"1/2/3/4/5/6/7/deep", "<b>?#% ü.txt", "index.html", "large", "many/519"} {
+		for _, path := range []string{"1/2/3/4/5/6/7/deep", "<b>?#% ü.txt", "index.html", "1/2/index.html", "large", "many/519"} {
 			actual, err := os.ReadFile(filepath.Join(outputDirectory, "data", path))
 			require.NoError(t, err)
 			require.True(t, bytes.Equal(files[path], actual), "%s is %.200q", path, actual)
 		}
+		require.NoError(t, filepath.WalkDir(outputDirectory, func(savedPath string, entry fs.DirEntry, err error) error {
+			content, _ := os.ReadFile(savedPath) // A directory has none.
+			require.NotContains(t, savedPath+string(content), path.Base(guest.URL), "%s has the secret", savedPath)
+			if name, isData := strings.CutPrefix(savedPath, outputDirectory+"/data/"); isData && !entry.IsDir() {
+				require.Contains(t, files, name, "a page was saved among the files")
+			}
+			return err
+		}))
 	})
 
 	unknown := guestLink{URL: guest.URL + "x", http: guest.http}.getPath(t, "")

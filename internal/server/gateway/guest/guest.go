@@ -12,7 +12,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"net/url"
 	"path"
 	"strings"
 	"time"
@@ -59,7 +58,7 @@ type call struct {
 	request  *http.Request
 	session  *pb.GuestSession
 	guest    *web.Client
-	// basePath is the path of the guest's URL.
+	// basePath is the result of getBaseURL.
 	basePath string
 }
 
@@ -98,7 +97,7 @@ func (h *Handler) serveRequest(response http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
-	c := &call{response: response, request: request, session: session, basePath: client.GuestPathPrefix + url.PathEscape(secret)}
+	c := &call{response: response, request: request, session: session, basePath: getBaseURL(request)}
 	if c.guest, err = h.clients.Acquire(principal.FromSubject(session.Subject)); err != nil {
 		return err
 	}
@@ -109,6 +108,8 @@ func (h *Handler) serveRequest(response http.ResponseWriter, request *http.Reque
 		return c.sendDirectory("")
 	case kind == "files" && (path == "" || strings.HasSuffix(path, "/")):
 		return c.sendDirectory(strings.TrimSuffix(path, "/"))
+	case route == "directory":
+		return c.sendDirectory(request.URL.Query().Get("path"))
 	case kind == "files":
 		return c.sendFile(path)
 	case kind == "archive":
@@ -148,7 +149,7 @@ func (c *call) sendFile(filePath string) error {
 	file, err := c.guest.OpenFile(ctx, c.getTarget(filePath), client.OpenOptions{})
 	if client.GetErrorKind(err) == client.KindInvalid {
 		if entry, _, statErr := c.guest.Stat(ctx, c.getTarget(filePath)); statErr == nil && entry.Type == client.TypeDirectory {
-			http.Redirect(c.response, c.request, c.getURL("files", filePath)+"/", http.StatusFound)
+			http.Redirect(c.response, c.request, c.request.URL.EscapedPath()+"/", http.StatusFound)
 			return nil
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"path"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -60,15 +61,26 @@ type row struct {
 	Name, URL string
 }
 
-// getURL returns the absolute path of a route for entryPath.
+// getBaseURL returns the guest's URL relative to that of request, so that a saved page does not contain the secret.
+// Only the guest's URL itself, without a final slash, cannot avoid it.
+func getBaseURL(request *http.Request) string {
+	secretAndRoute := strings.TrimPrefix(request.URL.EscapedPath(), client.GuestPathPrefix)
+	if depth := strings.Count(secretAndRoute, "/"); depth > 0 {
+		return "." + strings.Repeat("/..", depth-1)
+	}
+	return "./" + secretAndRoute
+}
+
+// getURL returns the relative URL of a route for entryPath.
 func (c *call) getURL(route, entryPath string) string {
-	return (&url.URL{Path: c.basePath + "/" + route + "/" + entryPath}).EscapedPath()
+	return c.basePath + (&url.URL{Path: "/" + route + "/" + entryPath}).EscapedPath()
 }
 
 func (c *call) writeRow(output io.Writer, entry client.Entry, name string) error {
 	data := row{Entry: entry, Name: name}
 	if entry.Type == client.TypeDirectory {
-		data.Name, data.URL = name+"/", c.getURL("files", entry.Path)+"/"
+		// wget would save the page at PATH/ over the file PATH/index.html.
+		data.Name, data.URL = name+"/", c.basePath+"/directory?path="+url.QueryEscape(entry.Path)
 	} else if entry.Type == client.TypeFile && !entry.Withdrawn {
 		data.URL = c.getURL("files", entry.Path)
 	}
@@ -93,7 +105,7 @@ func (c *call) sendDirectory(directory string) error {
 			continue
 		}
 		if len(entries) == pageEntryCount {
-			data.NextURL = "?after=" + url.QueryEscape(entries[pageEntryCount-1].GetKey())
+			data.NextURL = "?after=" + url.QueryEscape(entries[pageEntryCount-1].GetKey()) + "&path=" + url.QueryEscape(directory)
 			break
 		}
 		entries = append(entries, entry)
