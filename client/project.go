@@ -136,6 +136,12 @@ func validateText(parameter string, values ...string) error {
 }
 
 // DeleteProject ends every grant, guest and tag of a project, and frees its name unless it ever had a tag or was frozen.
+// It refuses a frozen project.
 func (c *Client) DeleteProject(ctx context.Context, name string) error {
 	return c.changeName(ctx, pb.NewProjectDeletionClient(c.profile.Core).DeleteProject, &pb.ChangeNameRequest{Name: name})
+}
+
+// DeleteFrozenProject is DeleteProject, but also accepts a frozen project, whose copies can then be released.
+func (c *Client) DeleteFrozenProject(ctx context.Context, name string) error {
+	return c.changeName(ctx, pb.NewProjectDeletionClient(c.profile.Core).DeleteProject, &pb.ChangeNameRequest{Name: name, AllowsFrozen: true})
 }

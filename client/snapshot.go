@@ -45,6 +45,8 @@ type Snapshot struct {
 	FileCount, TotalBytes, MissingCount uint64
 	// UnstableCount of the files kept changing while they were saved. See Entry.Unstable.
 	UnstableCount uint64
+	// LostCount of the files have a copy that is damaged beyond repair.
+	LostCount uint64
 	// RetainUntil, if set, is the time before which it is not pruned.
 	RetainUntil time.Time
 	// DeleteAfter is set once it has been pruned. Until then it can still be read.
@@ -84,8 +86,8 @@ func (c *Client) readSnapshots(
 				ID: snapshot.GetId(), Time: fromNanos(snapshot.GetTimeNs()), Path: string(snapshot.GetPath()),
 				FileCount: uint64(counts.GetFileCount()), TotalBytes: uint64(counts.GetTotalBytes()),
 				MissingCount: uint64(counts.GetMissingCount()) - countUnstableFiles(counts), PruneEffect: effectsByID[snapshot.GetId()],
-				UnstableCount: countUnstableFiles(counts),
-				RetainUntil:   fromNanos(snapshot.GetRetainUntilNs()), DeleteAfter: fromNanos(snapshot.GetDeleteAfterNs()),
+				UnstableCount: countUnstableFiles(counts), LostCount: page.GetLostFileCounts()[snapshot.GetId()],
+				RetainUntil: fromNanos(snapshot.GetRetainUntilNs()), DeleteAfter: fromNanos(snapshot.GetDeleteAfterNs()),
 			})
 		}
 		return c.positions.recordPositions([]*pb.Position{page.GetPosition()})

@@ -23,15 +23,20 @@ type original struct {
 	path   []byte
 	// finished is closed when the file is complete or has failed.
 	finished <-chan struct{}
-	copyID   uint64
 	// hasFailed is valid once finished is closed.
 	hasFailed bool
+}
+
+// originalKey is equal for duplicates. copyID is set for SourceDurable, which must read each distinct copy.
+type originalKey struct {
+	hash   content.Hash
+	copyID uint64
 }
 
 // originalTable finds files whose content an earlier file of the fetch has. It remembers
 // the latest maxOriginalCount hashes.
 type originalTable struct {
-	originals *cache.Cache[content.Hash, *original]
+	originals *cache.Cache[originalKey, *original]
 }
 
 // splitDuplicates sets the original of each duplicate among files, and remembers the other files.
@@ -53,15 +58,18 @@ func (t *originalTable) findOriginal(f *file, finished <-chan struct{}) *origina
 		version.GetSize() < minDuplicateSize || len(version.GetHash()) != content.HashSize {
 		return nil
 	}
-	hash := content.Hash(version.GetHash())
-	if first, isDuplicate := t.originals.Get(hash); isDuplicate {
+	key := originalKey{hash: content.Hash(version.GetHash())}
+	if errors.Is(f.originErr, errSourceExcluded) {
+		key.copyID = getCopyID(f.entry)
+	}
+	if first, isDuplicate := t.originals.Get(key); isDuplicate {
 		return first
 	}
 	if t.originals == nil {
-		t.originals = cache.New[content.Hash, *original](maxOriginalCount)
+		t.originals = cache.New[originalKey, *original](maxOriginalCount)
 	}
-	f.asOriginal = &original{parent: f.parent, path: f.entry.GetPath(), finished: finished, copyID: getCopyID(f.entry)}
-	t.originals.Set(hash, f.asOriginal)
+	f.asOriginal = &original{parent: f.parent, path: f.entry.GetPath(), finished: finished}
+	t.originals.Set(key, f.asOriginal)
 	return nil
 }
 
@@ -70,7 +78,7 @@ func (t *originalTable) findOriginal(f *file, finished <-chan struct{}) *origina
 func (d *directoryFetch) copyDuplicate(ctx context.Context, f *file) bool {
 	<-f.original.finished
 	if f.output.IsPresent {
-		return !f.original.hasFailed && f.original.copyID == getCopyID(f.entry)
+		return !f.original.hasFailed
 	}
 	return d.countCopy(f, f.output.CopyFrom(ctx, f.original.parent, f.original.path))
 }

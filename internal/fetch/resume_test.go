@@ -133,6 +133,18 @@ func TestDurableFetchReadsTheCopiesOfPresentFiles(t *testing.T) {
 	})
 }
 
+func TestDurableFetchReadsTheCopyOfAnAbsentDuplicate(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFakeFederation()
+		f.addFile(1, "a", minDuplicateSize)
+		f.addData(2, "b", f.data["a"])
+		f.protectEntries(t, 1<<20)
+		result := f.requireFetched(t, t.TempDir(), SourceDurable)
+		require.EqualValues(t, 2*minDuplicateSize, result.DurableBytes.Load())
+	})
+}
+
 func TestDurableFetchResumesOnlyBlocksFromFragments(t *testing.T) {
 	t.Parallel()
 	for firstSource, expectedCount := range map[Source]int{SourceDurable: 2, SourceOrigin: 12} {

@@ -67,7 +67,13 @@ func TestDeletedProjectLeavesOnlyItsHistory(t *testing.T) {
 			l.runCommand(owner, 0, "project add "+name+" data:b")
 			l.runCommand(owner, 0, strings.Replace(line, "NAME", name, 1))
 			l.runCommand(owner, exitDenied, "unprotect data:b")
-			l.runCommand(owner, 0, "project delete "+name)
+			if name == "freeze-cited" {
+				require.Contains(l.t, l.runCommand(owner, exitDenied, "project delete "+name), "--allow-frozen")
+				l.runCommand(owner, exitDenied, "unprotect data:b")
+				l.runCommand(owner, 0, "project delete --allow-frozen "+name)
+			} else {
+				l.runCommand(owner, 0, "project delete "+name)
+			}
 			require.Contains(l.t, l.runCommand(owner, exitFailure, "project create "+name), "reserved")
 			l.runCommand(member, exitFailure, "publish "+l.root+" --name "+name)
 		}

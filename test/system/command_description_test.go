@@ -39,7 +39,7 @@ func (w *world) newProjectDescribe(user, project string, isListed bool) *operati
 var projectKinds = []string{kindOwner, kindFrozen, kindGrant, kindTag, kindItem, kindRule, kindFollowed, kindMayBeMirrored, kindHeld, kindManifest, kindListed, kindGuest}
 
 func (w *world) newProjectDelete(user, project string) *operation {
-	o, deletion := w.newUserOperation(user, []string{project}, "project", "delete", project), fmt.Sprint(w.allocateID())
+	o, deletion := w.newUserOperation(user, []string{project}, "project", "delete", project, "--allow-frozen"), fmt.Sprint(w.allocateID())
 	o.apply = func(s state) verdict {
 		result, reserved := max(s.requireVersion4(), s.requireOwner(user, project)), newFact(kindReserved, project)
 		for key, value := range s {

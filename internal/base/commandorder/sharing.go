@@ -4,12 +4,38 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
 // getNameKeys orders the creations and deletions of one project or group.
 func getNameKeys(_ Call, request namedRequest) Keys {
 	return makeExclusiveKeys("name", request.GetName())
+}
+
+// getDeletionKeys also checks every command whose result ends with the project or group. Other users can add items and
+// grant to a group, so those checks end like that of an absence.
+func getDeletionKeys(call Call, request namedRequest) Keys {
+	name, keys := request.GetName(), getNameKeys(call, request)
+	keys.Checked = slices.Concat(keys.Checked, hashObject("tag", name), hashObject("owner", name))
+	keys.CheckedAbsences = append(subtrees{name, [][]byte{nil}}.listCheckedKeys("add"), hashObject("dependent", name)...)
+	return keys
+}
+
+// addDependentMarks keeps a late deletion of one of objectNames from ending what the call with keys creates.
+func addDependentMarks(keys Keys, objectNames ...string) Keys {
+	for _, name := range objectNames {
+		keys.MarkedByAttempt = slices.Concat(keys.MarkedByAttempt, hashObject("dependent", name))
+	}
+	return keys
+}
+
+func getGrantAdditionKeys(call Call, request *pb.ProjectRequest) Keys {
+	keys := addDependentMarks(getGrantKeys(call, request), request.Project)
+	if grantee := request.Grant.GetUser(); names.IsGroup(grantee) {
+		return addDependentMarks(keys, grantee)
+	}
+	return keys
 }
 
 func getProjectCreationKeys(_ Call, request *pb.ProjectRequest) Keys {
@@ -25,14 +51,14 @@ func addNameChecks(keys Keys, objectNames ...string) Keys {
 }
 
 func getDescriptionKeys(_ Call, request *pb.DescribeProjectRequest) Keys {
-	return addNameChecks(makeExclusiveKeys("description", request.Project), request.Project)
+	return addDependentMarks(addNameChecks(makeExclusiveKeys("description", request.Project), request.Project), request.Project)
 }
 
 // getGuestKeys also checks the creator, because a guest that is created late would survive a `user disable`.
 func getGuestKeys(call Call, request *pb.CreateGuestRequest) Keys {
 	keys := makeExclusiveKeys("guest", request.SecretHash)
 	keys.Checked = slices.Concat(keys.Checked, hashObject("user", call.CallerSite, call.CallerName))
-	return keys
+	return addDependentMarks(keys, request.Project)
 }
 
 func getGuestPolicyKeys(call Call, request *pb.SetGuestPolicyRequest) Keys {

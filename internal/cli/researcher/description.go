@@ -144,11 +144,18 @@ func (c commands) newProjectCiteCommand() *cobra.Command {
 }
 
 func (c commands) newProjectDeleteCommand() *cobra.Command {
-	return c.newCommand("delete PROJECT", "Delete a project with its grants, guests and tags; its collections stay", cobra.ExactArgs(1),
+	var allowsFrozen bool
+	deletion := c.newCommand("delete PROJECT", "Delete a project with its grants, guests and tags; its collections stay", cobra.ExactArgs(1),
 		func(ctx context.Context, user *client.Client, arguments []string) error {
-			if err := user.DeleteProject(ctx, arguments[0]); err != nil {
+			deleteProject := user.DeleteProject
+			if allowsFrozen {
+				deleteProject = user.DeleteFrozenProject
+			}
+			if err := deleteProject(ctx, arguments[0]); err != nil {
 				return err
 			}
 			return c.PrintResult(map[string]any{"name": arguments[0]}, "deleted project "+arguments[0])
 		})
+	deletion.Flags().BoolVar(&allowsFrozen, "allow-frozen", false, "delete it even if it is frozen, after which its copies can be released")
+	return deletion
 }

@@ -60,6 +60,7 @@ type snapshotJSON struct {
 	Complete      bool   `json:"complete"`
 	MissingCount  uint64 `json:"missing_count"`
 	UnstableCount uint64 `json:"unstable_count,omitempty"`
+	LostCount     uint64 `json:"lost_count,omitempty"`
 	RetainUntil   string `json:"retain_until,omitempty"`
 	DeleteAfter   string `json:"delete_after,omitempty"`
 
@@ -72,7 +73,7 @@ func (c commands) printSnapshots(collection string, snapshots []client.Snapshot)
 		value := snapshotJSON{
 			// With its fraction of a second, the time selects this snapshot in --at.
 			ID: snapshot.ID, Time: snapshot.Time.UTC().Format(time.RFC3339Nano), Path: snapshot.Path, PathHex: command.GetPathHex(snapshot.Path),
-			FileCount: snapshot.FileCount, TotalBytes: snapshot.TotalBytes,
+			FileCount: snapshot.FileCount, TotalBytes: snapshot.TotalBytes, LostCount: snapshot.LostCount,
 			Complete: snapshot.MissingCount+snapshot.UnstableCount == 0, MissingCount: snapshot.MissingCount, UnstableCount: snapshot.UnstableCount,
 			RetainUntil: command.FormatTime(snapshot.RetainUntil), DeleteAfter: command.FormatTime(snapshot.DeleteAfter),
 		}
@@ -86,6 +87,9 @@ func (c commands) printSnapshots(collection string, snapshots []client.Snapshot)
 		}
 		if value.UnstableCount > 0 {
 			text += fmt.Sprintf("  (%d unstable)", value.UnstableCount)
+		}
+		if value.LostCount > 0 {
+			text += fmt.Sprintf("  (%d lost)", value.LostCount)
 		}
 		if snapshot.RetainUntil.After(time.Now()) {
 			text += "  (retained until " + value.RetainUntil + ")"

@@ -7,12 +7,19 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/fedstore/fedstore/internal/format/content"
 )
 
 const (
 	receiptSize = 8
+	// A receipt expires after maxReceiptAge, because it then says little about the present state of its copy.
+	maxReceiptAge = 7 * 24 * time.Hour
+	// A record whose upper half is timeRecordTag has the Unix time of the following receipts, which it precedes by
+	// timeRecordInterval at most.
+	timeRecordTag      = 0x74696d65
+	timeRecordInterval = time.Hour
 	// minReceiptWeight is the least that a block counts, in bytes, towards the next write of receipts.
 	minReceiptWeight = 1 << 10
 )
@@ -30,6 +37,7 @@ type receiptLog struct {
 	isDisabled, isRetained bool
 	pending                []byte
 	pendingWeight          int
+	lastTimeRecord         time.Time
 }
 
 // LoadReceipts reads the receipts that the interrupted fetches with queryID have left. It precedes NewTree.
@@ -45,12 +53,25 @@ func (r *Root) LoadReceipts(queryID uint64) {
 	} else {
 		l.file = file
 	}
-	reader, record := bufio.NewReader(file), make([]byte, receiptSize)
+	info, err := file.Stat()
+	if err != nil {
+		return
+	}
+	reader, record, recordCount := bufio.NewReader(file), make([]byte, receiptSize), int64(0)
+	isExpired := time.Since(info.ModTime()) > maxReceiptAge
 	for _, err = io.ReadFull(reader, record); err == nil; _, err = io.ReadFull(reader, record) {
-		l.earlier = append(l.earlier, binary.BigEndian.Uint64(record))
+		if recordCount++; binary.BigEndian.Uint32(record) == timeRecordTag {
+			writeTime := time.Unix(int64(binary.BigEndian.Uint32(record[4:])), 0)
+			isExpired = max(time.Since(writeTime), time.Since(info.ModTime())) > maxReceiptAge
+		} else if !isExpired {
+			l.earlier = append(l.earlier, binary.BigEndian.Uint64(record))
+		}
 	}
 	slices.Sort(l.earlier)
-	_, _ = file.Seek(int64(len(l.earlier))*receiptSize, io.SeekStart) // The next write replaces a torn record.
+	if len(l.earlier) == 0 && !l.isDisabled && file.Truncate(0) == nil {
+		recordCount = 0 // A write renews the mtime, which dates the receipts that precede the first time record.
+	}
+	_, _ = file.Seek(recordCount*receiptSize, io.SeekStart) // The next write replaces a torn record.
 }
 
 // HasReceipt reports whether an interrupted fetch has passed fingerprint to AddReceipt.
@@ -64,6 +85,10 @@ func (t *Tree) AddReceipt(fingerprint uint64, size int) {
 	l := &t.receipts
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if time.Since(l.lastTimeRecord) > timeRecordInterval {
+		l.lastTimeRecord = time.Now()
+		l.pending = binary.BigEndian.AppendUint64(l.pending, timeRecordTag<<32|uint64(uint32(l.lastTimeRecord.Unix())))
+	}
 	l.pending = binary.BigEndian.AppendUint64(l.pending, fingerprint)
 	if l.pendingWeight += max(size, minReceiptWeight); l.pendingWeight >= content.BlockSize {
 		t.flushReceipts()
@@ -108,5 +133,5 @@ func (t *Tree) endReceipts(isFinished bool) {
 		_ = l.file.Close()
 		_ = t.topNode.withOpen(openExisting, func(top *openDirectory) error { return top.root.Remove(l.name) })
 	}
-	l.file, l.pending, l.pendingWeight = nil, nil, 0
+	l.file, l.pending, l.pendingWeight, l.lastTimeRecord = nil, nil, 0, time.Time{}
 }

@@ -68,6 +68,9 @@ var (
 	prune     = call{"PruneSnapshots", &pb.PruneSnapshotsRequest{}}
 	tag       = call{"HoldProject", &pb.HoldProjectRequest{Project: "study", Tag: "v1"}}
 	deleteTag = call{"DeleteTag", &pb.TagRequest{Project: "study", Tag: "v1"}}
+
+	deleteProject = call{"DeleteProject", &pb.ChangeNameRequest{Name: "study"}}
+	deleteGroup   = call{"DeleteGroup", &pb.ChangeNameRequest{Name: "group:lab"}}
 )
 
 // opposedCalls has pairs whose first call must not take effect after the second.
@@ -111,6 +114,11 @@ var opposedCalls = [][2]call{
 	{makeNarrowing("south", ""), makeNarrowing("north", "")},
 	{{"CreateProject", &pb.ProjectRequest{Project: "study"}}, {"DeleteProject", &pb.ChangeNameRequest{Name: "study"}}},
 	{{"DeleteProject", &pb.ChangeNameRequest{Name: "study"}}, {"CreateProject", &pb.ProjectRequest{Project: "study"}}},
+	{deleteProject, tag}, {deleteProject, {"AddGrant", grant}}, {deleteProject, {"AddItems", makeItemRequest("a/b")}},
+	{deleteProject, {"CreateGuest", &pb.CreateGuestRequest{Project: "study"}}}, {deleteProject, {"TransferName", deleteProject.request}},
+	{deleteProject, {"DescribeProject", &pb.DescribeProjectRequest{Project: "study"}}},
+	{deleteGroup, {"AddGrant", &pb.ProjectRequest{Project: "group:lab", Grant: grant.Grant}}},
+	{deleteGroup, {"AddGrant", &pb.ProjectRequest{Project: "study", Grant: &pb.Grant{User: "group:lab"}}}},
 	{{"CreateGroup", &pb.ChangeNameRequest{Name: "group:lab"}}, {"DeleteGroup", &pb.ChangeNameRequest{Name: "group:lab"}}},
 	{{"AddGrant", &pb.ProjectRequest{Grant: &pb.Grant{User: "group:lab"}}}, {"CreateGroup", &pb.ChangeNameRequest{Name: "group:lab"}}},
 	{{"DescribeProject", &pb.DescribeProjectRequest{Project: "study"}}, {"DescribeProject", &pb.DescribeProjectRequest{Project: "study"}}},

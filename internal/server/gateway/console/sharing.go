@@ -138,6 +138,8 @@ func deleteName(ctx context.Context, e *exchange) (string, error) {
 	switch {
 	case names.IsGroup(name) && names.JoinGroupName(confirmation) == name:
 		return PathPrefix + "/groups", e.viewer.DeleteGroup(ctx, name)
+	case confirmation == name && e.getField("frozen") != "":
+		return PathPrefix + "/", e.viewer.DeleteFrozenProject(ctx, name)
 	case confirmation == name:
 		return PathPrefix + "/", e.viewer.DeleteProject(ctx, name)
 	}

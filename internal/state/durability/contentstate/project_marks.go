@@ -37,6 +37,16 @@ func ListMarkedCollections(reader kv.Reader) (collectionIDs []uint64, _ error) {
 	return collectionIDs, iterator.Close()
 }
 
+// ListScheduledSweeps returns, by collection, the last log index that has scheduled one of its pending sweeps.
+func ListScheduledSweeps(reader kv.Reader) (map[uint64]uint64, error) {
+	logIndexes := map[uint64]uint64{}
+	return logIndexes, kv.ScanPrefix(reader, keyspace.EncodeKey(keyspace.PrefixSweep), func(key, value []byte) error {
+		collectionID := keyspace.DecodeNumber(key, 1)
+		logIndexes[collectionID] = max(logIndexes[collectionID], keyspace.DecodeFinalNumber(value))
+		return nil
+	})
+}
+
 // ScanMarkedCopies calls visit with the collection, path and hash of each copy with has_project_item that follows
 // startAfter, which may be nil. visit may keep the file, and may return kv.ErrStopScan.
 func ScanMarkedCopies(

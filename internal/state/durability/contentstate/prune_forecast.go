@@ -15,6 +15,8 @@ type PrunedCopy struct {
 	File *pb.FileVersion
 	// SnapshotID is the last snapshot of the prune that has it, or 0 if only those of earlier prunes do.
 	SnapshotID uint64
+	// IsMarked is pb.DurableCopy.has_project_item.
+	IsMarked bool
 }
 
 // PruneForecast finds the copies that lose their last snapshot to one prune, before or after that has been applied.
@@ -71,7 +73,7 @@ func (f *PruneForecast) ListPrunedCopies(path []byte) (pruned []PrunedCopy, hasK
 		if IsOutsideSnapshots(durableCopy) || durableCopy.KeepUntilNs == math.MaxInt64 || findLastSnapshotID(f.kept, ranges...) != 0 {
 			hasKeptCopy = true
 		} else {
-			pruned = append(pruned, PrunedCopy{durableCopy.File, findLastSnapshotID(f.pruned, ranges...)})
+			pruned = append(pruned, PrunedCopy{durableCopy.File, findLastSnapshotID(f.pruned, ranges...), durableCopy.HasProjectItem})
 		}
 	}
 	return pruned, hasKeptCopy, nil

@@ -11,7 +11,8 @@ import (
 
 // SelectPrunedSnapshots returns those of snapshots, which ascend by ID, that rules release at nowNanos.
 // The rules select among the complete snapshots, and from version.V3 on also among all: one file that
-// stays unreadable makes every snapshot incomplete. The last snapshot and the retained ones are always kept.
+// stays unreadable makes every snapshot incomplete. The last snapshot, the retained ones and those that rules
+// names are always kept.
 // An unstable entry makes its snapshot incomplete, and keeps the last snapshot with a stable version of its path.
 func SelectPrunedSnapshots(snapshots []*pb.Snapshot, rules *pb.PruneRules, nowNanos int64, activeVersion uint32) ([]*pb.Snapshot, error) {
 	// Each rule keeps the last snapshot of its remainingCount latest periods.
@@ -40,7 +41,8 @@ func SelectPrunedSnapshots(snapshots []*pb.Snapshot, rules *pb.PruneRules, nowNa
 		if snapshot.DeleteAfterNs != 0 {
 			continue
 		}
-		isKept := i == len(snapshots)-1 || snapshot.RetainUntilNs > nowNanos
+		isKept := i == len(snapshots)-1 || snapshot.RetainUntilNs > nowNanos ||
+			activeVersion >= version.V5 && slices.Contains(rules.KeptSnapshotIds, snapshot.Id)
 		for _, keeper := range keepers {
 			period := time.Unix(0, snapshot.TimeNs).UTC().Format(keeper.layout)
 			isNewPeriod := keeper.layout == "" || period != keeper.lastPeriod

@@ -124,6 +124,17 @@ func (r *TreeReader) FindEntry(path []byte, lastStageID uint64) (_ TreeEntry, st
 	return r.entry, stageID, err
 }
 
+// IsMissingFile reports whether the tree of lastStageID records path as a file or link that could not be saved.
+func (r *TreeReader) IsMissingFile(path []byte, lastStageID uint64) (bool, error) {
+	entry, _, err := r.FindEntry(path, lastStageID)
+	if err != nil || !entry.IsMissing() {
+		return false, err
+	}
+	file := &pb.FileVersion{Path: path}
+	_, err = entry.Decode(file)
+	return err == nil && !file.Type.IsDirectory(), err
+}
+
 // FindLastSnapshot returns the last of snapshots, which ascend by ID, that has an entry for path, or nil.
 func (r *TreeReader) FindLastSnapshot(path []byte, snapshots []*pb.Snapshot) (*pb.Snapshot, error) {
 	return r.findLastSnapshot(path, snapshots, func(entry TreeEntry) (bool, error) { return !entry.IsDeletion(), nil })

@@ -218,13 +218,7 @@ func (s *Service) expireMarks(ctx context.Context, comparisons map[uint64]markCo
 	if err != nil || len(collectionIDs) == 0 {
 		return err
 	}
-	viewsByCollection := map[uint64][]sharing.View{}
-	_, err = sharing.ListProjects(s.replica.GetReader(raftgroup.Access), func(project *pb.Project) bool {
-		for _, collectionID := range project.CollectionIds {
-			viewsByCollection[collectionID] = append(viewsByCollection[collectionID], sharing.GetView(project, nil))
-		}
-		return false
-	})
+	viewsByCollection, err := s.listProjectViews()
 	errs := []error{err}
 	for _, collectionID := range collectionIDs {
 		state, err := contentstate.GetSnapshotState(reader, collectionID)
@@ -237,6 +231,18 @@ func (s *Service) expireMarks(ctx context.Context, comparisons map[uint64]markCo
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// listProjectViews returns, by collection, the current versions of the projects that have had its items.
+func (s *Service) listProjectViews() (map[uint64][]sharing.View, error) {
+	viewsByCollection := map[uint64][]sharing.View{}
+	_, err := sharing.ListProjects(s.replica.GetReader(raftgroup.Access), func(project *pb.Project) bool {
+		for _, collectionID := range project.CollectionIds {
+			viewsByCollection[collectionID] = append(viewsByCollection[collectionID], sharing.GetView(project, nil))
+		}
+		return false
+	})
+	return viewsByCollection, err
 }
 
 // clearUnpinnedMarks needs no fence, because the sweep that follows looks for pins again.

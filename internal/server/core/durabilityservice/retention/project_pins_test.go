@@ -140,3 +140,18 @@ func TestPinCancelsASweepOfVersion3ButNoUnprotect(t *testing.T) {
 		}
 	}
 }
+
+func TestPinThatEndsBeforeTheSweepStartsARetentionPeriod(t *testing.T) {
+	f := newSweepFixture(t)
+	scans := map[uint64]pinScan{}
+	require.NoError(t, f.markPendingCopies(f.GetContext(), scans))
+	require.False(t, f.getCopy().HasProjectItem)
+	require.False(t, f.publishStage())
+	require.NoError(t, f.markPendingCopies(f.GetContext(), scans))
+
+	removal := &pb.ProjectRemoval{Paths: []*pb.ProjectPath{{Collection: "data"}}}
+	f.changeProject(&pb.SharingCommand{Command: &pb.SharingCommand_RemoveItems{RemoveItems: removal}})
+	removalNanos := f.replica.GetUnixNanos()
+	require.NoError(t, f.expireMarks(f.GetContext(), map[uint64]markComparison{}))
+	require.GreaterOrEqual(t, f.getCopy().KeepUntilNs, removalNanos+f.trust.GetRegistry().GetRetentionPeriodNs())
+}

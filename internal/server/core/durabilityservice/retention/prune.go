@@ -18,9 +18,13 @@ const snapshotPageSize = 256
 func (s *Service) sendSnapshots(
 	stream grpc.ServerStreamingServer[pb.SnapshotPage], collectionID uint64, snapshots []*pb.Snapshot, err error,
 ) error {
+	reportProgress := func() error { return stream.Send(&pb.SnapshotPage{}) }
 	if err == nil {
-		reportProgress := func() error { return stream.Send(&pb.SnapshotPage{}) }
 		err = contentstate.AddBaseCounts(s.replica.GetReader(raftgroup.Durability), collectionID, snapshots, reportProgress)
+	}
+	var lostCounts map[uint64]uint64
+	if err == nil {
+		lostCounts, err = s.countLostFiles(collectionID, snapshots, reportProgress)
 	}
 	for _, snapshot := range snapshots {
 		for _, count := range snapshot.Counts.GetUnstableCounts() {
@@ -28,8 +32,14 @@ func (s *Service) sendSnapshots(
 		}
 	}
 	for page := range slices.Chunk(snapshots, snapshotPageSize) {
+		reply := &pb.SnapshotPage{Snapshots: page, LostFileCounts: map[uint64]uint64{}}
+		for _, snapshot := range page {
+			if count := lostCounts[snapshot.Id]; count > 0 {
+				reply.LostFileCounts[snapshot.Id] = count
+			}
+		}
 		if err == nil {
-			err = stream.Send(&pb.SnapshotPage{Snapshots: page})
+			err = stream.Send(reply)
 		}
 	}
 	return err
@@ -51,6 +61,12 @@ func (s *Service) PruneSnapshots(request *pb.PruneSnapshotsRequest, stream grpc.
 	collection, err := s.callers.RequireOwnedCollection(ctx, request.Collection)
 	if err != nil {
 		return err
+	}
+	if request.Rules != nil {
+		request.Rules.KeptSnapshotIds, err = s.listFallbackSnapshots(collection.Id, func() error { return stream.Send(&pb.SnapshotPage{}) })
+		if err != nil {
+			return err
+		}
 	}
 	if request.DryRun {
 		snapshots, err := contentstate.ListSnapshots(s.replica.GetReader(raftgroup.Durability), collection.Id)

@@ -17,6 +17,8 @@ import (
 type prunedPath struct {
 	copies      []contentstate.PrunedCopy
 	hasKeptCopy bool
+	// isMissing is set if the last snapshot could not read the file, so its index entry proves no original.
+	isMissing bool
 }
 
 // effectCounter computes the pb.PruneEffect of each snapshot of one prune.
@@ -73,8 +75,10 @@ func (c *effectCounter) listPrunedPaths(start []byte) (paths []prunedPath, next 
 	}
 	next, isDone, err = local.ScanTreePage(forecast.TreeReader, start, false, func(path []byte) (bool, error) {
 		copies, hasKeptCopy, err := forecast.ListPrunedCopies(path)
-		if slices.ContainsFunc(copies, func(pruned contentstate.PrunedCopy) bool { return pruned.SnapshotID != 0 }) {
-			paths = append(paths, prunedPath{copies, hasKeptCopy})
+		if err == nil && slices.ContainsFunc(copies, func(pruned contentstate.PrunedCopy) bool { return pruned.SnapshotID != 0 }) {
+			var isMissing bool
+			isMissing, err = forecast.IsMissingFile(path, forecast.State.LastStageId)
+			paths = append(paths, prunedPath{copies, hasKeptCopy, isMissing})
 		}
 		return true, err
 	})
@@ -122,7 +126,7 @@ func (c *effectCounter) countPath(path prunedPath, projectsByFile map[*pb.FileVe
 				c.effects[pruned.SnapshotID].PinnedFileCounts[name]++
 			}
 		}
-		hasOriginal := !c.collection.Unpublished && bytes.Equal(currentHash, pruned.File.Hash)
+		hasOriginal := !c.collection.Unpublished && !path.isMissing && bytes.Equal(currentHash, pruned.File.Hash)
 		isKept, lastSnapshotID = isKept || hasOriginal || len(projectNames) > 0, max(lastSnapshotID, pruned.SnapshotID)
 	}
 	if !isKept {

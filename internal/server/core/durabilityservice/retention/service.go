@@ -43,6 +43,7 @@ func (s *Service) RunLoops(ctx context.Context) {
 	loops.Go(func() { s.runRetention(ctx) })
 	loops.Go(func() { s.runFutureReleases(ctx) })
 	loops.Go(func() { s.runSweeps(ctx) })
+	loops.Go(func() { s.runPendingMarks(ctx) })
 	loops.Go(func() { s.runMarkExpiry(ctx) })
 	loops.Go(func() { s.runReplacedDeletions(ctx) })
 	loops.Wait()
