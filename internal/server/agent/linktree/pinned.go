@@ -79,6 +79,25 @@ func (t *PinnedTree) ResolveLinks(ctx context.Context, paths []string) ([]Resolv
 	})
 }
 
+// ListRecordedChains follows the links at paths through the project with their indexed targets only, so it cannot
+// block. A chain ends at a link without one. It needs no job.
+func (t *PinnedTree) ListRecordedChains(paths []string) (chains []symlink.Chain, _ error) {
+	tree := symlink.Tree{Root: string(t.collection.Root), GetNode: func(path string, _ []string) (symlink.Node, error) {
+		switch links := t.LinksByPath[path]; {
+		case links != nil:
+			return symlink.Node{Type: pb.EntryType_ENTRY_TYPE_SYMLINK, Target: links[0].LinkTarget}, nil
+		case !t.Directories[path] && t.hasFile(path):
+			return symlink.Node{Type: pb.EntryType_ENTRY_TYPE_FILE}, nil
+		}
+		return directoryNode, nil
+	}}
+	for _, path := range paths {
+		t.WorkCount.Add(1)
+		chains = append(chains, resolveLink(tree, path).Chain)
+	}
+	return chains, nil
+}
+
 // LinkedItems is a path of a project together with what its pinned links lead to, as paths of the collection.
 type LinkedItems struct {
 	symlink.NeededPaths

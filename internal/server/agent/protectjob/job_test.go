@@ -36,21 +36,37 @@ type discardingProtectStream struct{ pb.Agent_ProtectServer }
 
 func (discardingProtectStream) Send(*pb.ProtectProgress) error { return nil }
 
-// linkCatalog lists a file and a symbolic link.
-type linkCatalog struct{ pb.UnimplementedCatalogServer }
+// linkCatalog lists a file and a symbolic link in "d", and the file "target".
+type linkCatalog struct {
+	pb.UnimplementedCatalogServer
+	linkTarget *pb.LinkTarget
+}
 
-func (linkCatalog) List(_ *pb.ListRequest, stream pb.Catalog_ListServer) error {
-	return stream.Send(&pb.ListPage{Entries: []*pb.Entry{
-		{Path: []byte("data/d/link"), File: &pb.FileVersion{Path: []byte("d/link"), Type: pb.EntryType_ENTRY_TYPE_SYMLINK}},
+func (c linkCatalog) List(request *pb.ListRequest, stream pb.Catalog_ListServer) error {
+	entries := []*pb.Entry{
+		{Path: []byte("data/d/link"), File: &pb.FileVersion{Path: []byte("d/link"), Type: pb.EntryType_ENTRY_TYPE_SYMLINK}, LinkTarget: c.linkTarget},
 		{Path: []byte("data/d/table"), File: &pb.FileVersion{Path: []byte("d/table"), Type: pb.EntryType_ENTRY_TYPE_FILE}},
-	}})
+	}
+	if string(request.Path) == collectionName {
+		entries = append(entries, &pb.Entry{Path: []byte("data/target"), File: &pb.FileVersion{Path: []byte("target")}})
+	}
+	return stream.Send(&pb.ListPage{Entries: entries})
 }
 
 func TestProjectPathIsClaimedBeforeItsLinksAreRead(t *testing.T) {
+	require.EqualValues(t, 2, countClaimsBeforeReads(t, nil))
+}
+
+func TestRecordedLinkTargetIsClaimedBeforeLinksAreRead(t *testing.T) {
+	require.EqualValues(t, 2+3, countClaimsBeforeReads(t, &pb.LinkTarget{Text: []byte("../target")}))
+}
+
+// countClaimsBeforeReads runs a project's protect of "d" that can read no link.
+func countClaimsBeforeReads(t *testing.T, linkTarget *pb.LinkTarget) int64 {
 	marks, federation := &markCounter{}, transporttest.NewFederation(t, site)
 	core := federation.NewServer(principal.Principal{Site: site, Role: principal.RoleCore, Name: "core"})
 	pb.RegisterDurabilityServer(core.Runtime.Server, marks)
-	pb.RegisterCatalogServer(core.Runtime.Server, linkCatalog{})
+	pb.RegisterCatalogServer(core.Runtime.Server, linkCatalog{linkTarget: linkTarget})
 	core.Start()
 	closedCache, err := statcache.Open([]string{t.TempDir()}, slog.Default())
 	require.NoError(t, err)
@@ -61,7 +77,7 @@ func TestProjectPathIsClaimedBeforeItsLinksAreRead(t *testing.T) {
 	}
 	target := &protectTarget{Target: regions.Target{Collection: &pb.Collection{Id: 1, Name: collectionName}, Path: []byte(collectionName + "/d")}}
 	require.ErrorContains(t, job.saveProject(t.Context(), []*protectTarget{target}), "the stat cache is closed")
-	require.EqualValues(t, 2, marks.pathCount.Load())
+	return marks.pathCount.Load()
 }
 
 func TestProtectOfAProjectSkipsATransferredCollection(t *testing.T) {

@@ -15,18 +15,9 @@ import (
 
 var errTargetNotPinned = errors.New("its target is not in the project")
 
-// claimLinkedItems extends target and its claims to what its links lead to. Reading a link can fail or hang, so the
-// other files of target must have been claimed.
+// claimLinkedItems sets target.Linked, and claims it, if target is a part of a project's collection and has links.
+// Reading a link can fail or hang, so the other files of target must have been claimed, and the recorded chains are next.
 func (j *protectJob) claimLinkedItems(ctx context.Context, target *protectTarget) error {
-	err := j.findLinkedItems(ctx, target)
-	if target.Linked == nil || len(target.Linked.NeededPaths) == 1 {
-		return err
-	}
-	return cmp.Or(err, j.claimListedFiles(ctx, target))
-}
-
-// findLinkedItems sets target.linked if target is a part of a project's collection, and has links.
-func (j *protectJob) findLinkedItems(ctx context.Context, target *protectTarget) error {
 	name, path := names.SplitProjectPath(target.Path)
 	if len(path) == 0 {
 		return nil
@@ -42,25 +33,45 @@ func (j *protectJob) findLinkedItems(ctx context.Context, target *protectTarget)
 	if err != nil {
 		return err
 	}
-	job, release, err := u.PrepareRootlessJob(target.Collection)
+	claimedPaths := symlink.NeededPaths{string(path): true}
+	for _, resolveLinks := range []func([]string) ([]symlink.Chain, error){
+		tree.ListRecordedChains, func(paths []string) ([]symlink.Chain, error) { return j.readChains(ctx, target, tree, paths) },
+	} {
+		target.Linked = &linktree.LinkedItems{NeededPaths: symlink.NeededPaths{string(path): true}, LinksByPath: tree.LinksByPath}
+		err := target.Linked.AddChains(slices.Collect(maps.Keys(tree.LinksByPath)), resolveLinks)
+		for neededPath, isSubtree := range target.Linked.NeededPaths {
+			if !claimedPaths.CoversPath(neededPath) && (isSubtree || !claimedPaths.HasPath(neededPath)) {
+				claimedPaths, err = target.Linked.NeededPaths, cmp.Or(err, j.claimListedFiles(ctx, target))
+				break
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readChains follows the pinned links at paths, reads those without a final indexed target, and reports their failures.
+func (j *protectJob) readChains(
+	ctx context.Context, target *protectTarget, tree *linktree.PinnedTree, paths []string,
+) (chains []symlink.Chain, _ error) {
+	job, release, err := tree.PrepareRootlessJob(target.Collection)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer release()
 	tree.Job, tree.FallsBackToIndex = job, false
-	target.Linked = &linktree.LinkedItems{NeededPaths: symlink.NeededPaths{string(path): true}, LinksByPath: tree.LinksByPath}
-	return target.Linked.AddChains(slices.Collect(maps.Keys(tree.LinksByPath)), func(paths []string) (chains []symlink.Chain, _ error) {
-		links, err := tree.ResolveLinks(ctx, paths)
-		for _, link := range links {
-			switch chains = append(chains, link.Chain); {
-			case link.ReadErr != nil:
-				j.reporter.addFailure(link.Path, link.ReadErr)
-			case link.Err != nil:
-				j.reporter.addLinkWarning(link.Path, link.Err)
-			case link.IsDirectory && !tree.Directories[link.End]:
-				j.reporter.addLinkWarning(link.Path, errTargetNotPinned)
-			}
+	links, err := tree.ResolveLinks(ctx, paths)
+	for _, link := range links {
+		switch chains = append(chains, link.Chain); {
+		case link.ReadErr != nil:
+			j.reporter.addFailure(link.Path, link.ReadErr)
+		case link.Err != nil:
+			j.reporter.addLinkWarning(link.Path, link.Err)
+		case link.IsDirectory && !tree.Directories[link.End]:
+			j.reporter.addLinkWarning(link.Path, errTargetNotPinned)
 		}
-		return chains, err
-	})
+	}
+	return chains, err
 }
