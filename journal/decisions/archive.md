@@ -24,6 +24,16 @@ The same scan names every omission, so the protect job needed no option.
 **Exclusions warn and credentials fail.** Both are lost by `rm -r`. The owner chose the former, and a failure would make each directory
 with a `.DS_Store` impossible to archive.
 
+**Version 5 reverses that.** `archive && rm -r` reads no warning, so exclusions, temporary files, ACLs, extended attributes and open
+writers fail, and `--accept-loss` names each kind. Setuid bits, hard links and devices still warn: they hold no content, and most shared
+directories have the setgid bit. The agent's `inspection` decides, so an earlier client is refused too.
+
+**A replaced version** is decided in the index shard, by the last hash of each path with an archive. A flag in the archive record was the
+alternative, but it would commit in another group than the replacement, so a crash between the two would reveal the version. The hash also lets an
+owner put the version back without a new command. The core names those paths from its own replica of `durability`, without a read barrier, at
+both the replacement and its deletion. The price: a file that is overwritten and then deleted, as by `shred -u`, can leave the listing, and is then read with
+`--snapshot 0`. A change of type only hides, since no version takes the place of a directory's files.
+
 **Files whose originals are gone** are skipped. Otherwise a monthly `archive --older-than` would read the whole history each time.
 
 Deleting archived originals leaves a tombstone in the index for each file, and a plain seek reads all of them up to the next
