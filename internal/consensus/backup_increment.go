@@ -16,21 +16,18 @@ import (
 // incrementChunkBytes bounds the entries of one chunk, unless it has only one.
 const incrementChunkBytes = 1 << 20
 
-// BackUpIncrement is BackUp with the log entries since an earlier backup of this node instead of the pairs. baseStates are
+// SendIncrement is SendSnapshots with the log entries since an earlier backup of this node instead of the pairs. baseStates are
 // those of that backup, by group. It fails if the log no longer has all those entries.
-func (n *Node) BackUpIncrement(baseStates []*pb.RaftAppliedState, send func(*pb.RaftSnapshotChunk) error) error {
-	states, err := n.ListAppliedStates()
-	if err != nil {
-		return err
-	}
-	for group, state := range states {
+func (b *Backup) SendIncrement(baseStates []*pb.RaftAppliedState, send func(*pb.RaftSnapshotChunk) error) error {
+	for group, view := range b.views {
+		state := view.State
 		header := &pb.RaftSnapshotHeader{
 			Group: raftgroup.ID(group), FormatVersion: protocol.GetVersion(state), State: state, BaseState: baseStates[group],
 		}
 		if err := send(&pb.RaftSnapshotChunk{Header: header}); err != nil {
 			return err
 		}
-		if err := n.sendEntries(header, send); err != nil {
+		if err := b.sendEntries(header, send); err != nil {
 			return fmt.Errorf("back up the log of group %d from index %d: %w", group, header.BaseState.Index+1, err)
 		}
 		if err := send(&pb.RaftSnapshotChunk{IsLast: true}); err != nil {
@@ -41,12 +38,7 @@ func (n *Node) BackUpIncrement(baseStates []*pb.RaftAppliedState, send func(*pb.
 }
 
 // sendEntries sends those that lead from the base state of header to its state.
-func (n *Node) sendEntries(header *pb.RaftSnapshotHeader, send func(*pb.RaftSnapshotChunk) error) error {
-	n.storeMutex.RLock()
-	defer n.storeMutex.RUnlock()
-	if n.isStopped() {
-		return errStopped
-	}
+func (b *Backup) sendEntries(header *pb.RaftSnapshotHeader, send func(*pb.RaftSnapshotChunk) error) error {
 	base, last := header.BaseState, header.State
 	if last.Index < base.Index || !protocol.IsSameLineage(last.Term, base.Term) {
 		return fmt.Errorf("the state at index %d and term %d does not continue it", last.Index, last.Term)
@@ -55,13 +47,13 @@ func (n *Node) sendEntries(header *pb.RaftSnapshotHeader, send func(*pb.RaftSnap
 		return nil
 	}
 	// Beside a newly installed snapshot, the log may have entries that never committed. The term of the last one tells.
-	if entries, err := n.store.ReadEntries(header.Group, last.Index, last.Index+1, 0); err != nil {
+	if entries, err := b.store.ReadEntries(header.Group, last.Index, last.Index+1, 0); err != nil {
 		return err
 	} else if term := entries[0].GetTerm(); term != last.Term {
 		return fmt.Errorf("entry %d has term %d, expected %d", last.Index, term, last.Term)
 	}
 	for index := base.Index + 1; index <= last.Index; {
-		entries, err := n.store.ReadEntries(header.Group, index, last.Index+1, incrementChunkBytes)
+		entries, err := b.store.ReadEntries(header.Group, index, last.Index+1, incrementChunkBytes)
 		if err != nil {
 			return err
 		}

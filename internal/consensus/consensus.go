@@ -65,6 +65,8 @@ type Config struct {
 
 	// The remaining fields have defaults for zero.
 
+	// PlainMachines are Machines without the wrappers that observe committed entries. They apply entries in memory.
+	PlainMachines []kv.ApplyFunc
 	// CacheBytes bounds the block cache and the memtables together. The cache grows by a 32nd of the states' size.
 	CacheBytes int64
 	// RetainedLogBytes is how much of each group's applied log stays for replicas that lag, at least.
@@ -81,6 +83,9 @@ func openStore(config *Config) (*raftstore.Store, error) {
 			raftstore.MaxGroupCount, config.SiteID, config.Directories, len(config.Machines))
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.PlainMachines == nil {
+		config.PlainMachines = config.Machines
+	}
 	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
 	config.RetainedLogBytes = cmp.Or(config.RetainedLogBytes, defaultRetainedLogBytes)
 	return raftstore.Open(config.getStoreOptions())
@@ -106,6 +111,8 @@ func exitProcess(cause error) {
 	})
 }
 
+var errUnfinishedStore = errors.New("an interrupted 'init' or 'core restore'")
+
 // createStore fills empty directories, one group at a time, with a history whose only voter is this
 // site. The Raft ID is saved last, so that Open recognizes an interrupted run.
 func createStore(config Config, createGroup func(store *raftstore.Store, group raftgroup.ID, raftID uint64) error) (err error) {
@@ -116,8 +123,10 @@ func createStore(config Config, createGroup func(store *raftstore.Store, group r
 	defer func() { err = errors.Join(err, store.Close()) }()
 	if stored, err := store.LoadGroup(raftgroup.Access); err != nil {
 		return err
-	} else if store.RaftID != 0 || stored.Applied != nil {
+	} else if store.RaftID != 0 {
 		return errcode.New(errcode.Conflict, "the directories %q already hold metadata; 'fedstore core reset' moves it aside", config.Directories)
+	} else if stored.Applied != nil {
+		return errcode.New(errcode.Conflict, "the directories %q hold %w; 'fedstore core reset' moves it aside", config.Directories, errUnfinishedStore)
 	}
 	raftID, groupCount := store.DrawRaftID(), raftgroup.ID(len(config.Machines))
 	for group := range groupCount {

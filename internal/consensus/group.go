@@ -22,6 +22,8 @@ type groupState struct {
 	// installCount is the result of Node.GetInstallCount.
 	installCount atomic.Uint64
 	applies      *queue[protocol.ApplyTask]
+	// applyMutex is held while the stored state changes, and by a reader that applies the log in memory.
+	applyMutex sync.Mutex
 	// Only the consumer of applies uses applier and state.
 	applier *protocol.Applier
 	state   *pb.RaftAppliedState
@@ -108,7 +110,9 @@ func (g *groupState) runApplyTasks(tasks []protocol.ApplyTask) error {
 		for _, merged := range tasks[:count] {
 			task.Entries = append(task.Entries, merged.Entries...)
 		}
+		g.applyMutex.Lock()
 		state, outcomes, err := run(task)
+		g.applyMutex.Unlock()
 		if err != nil {
 			return err
 		}

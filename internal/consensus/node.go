@@ -107,7 +107,7 @@ func (n *Node) loadReplica() (err error) {
 			return err
 		}
 		if n.store.RaftID == 0 && stored.Applied != nil {
-			return errcode.New(errcode.Invalid, "the directories %q hold an interrupted 'init' or 'core restore'; run 'fedstore core reset' and repeat it", n.config.Directories)
+			return errcode.New(errcode.Invalid, "the directories %q hold %w; run 'fedstore core reset' and repeat it", n.config.Directories, errUnfinishedStore)
 		}
 		stored.Conflict = n.comparison.findConflict(id)
 		options.Groups = append(options.Groups, stored)

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -21,6 +22,13 @@ func Reset(config Config) ([]string, error) {
 	return raftstore.MoveAside(config.getStoreOptions(), resetSuffixPrefix+time.Now().UTC().Format(suffixLayout))
 }
 
+// HasHistory reports whether the stopped replica in config's directories is of the history that has logIndex.
+func HasHistory(config Config, logIndex uint64) bool {
+	return slices.ContainsFunc(raftstore.ListStoredIndexes(config.getStoreOptions(), raftgroup.Access), func(index uint64) bool {
+		return index != 0 && raftgroup.IsSameHistory(index, logIndex)
+	})
+}
+
 // ListResetReplicas returns the copies that Reset has left in config's directories.
 func ListResetReplicas(config Config) []string {
 	return raftstore.ListMovedCopies(config.getStoreOptions(), resetSuffixPrefix)
@@ -31,7 +39,7 @@ type ResetReplica struct {
 	Root string
 	// Machines is Config.Machines.
 	Machines []kv.ApplyFunc
-	// CommittedTerms has the terms of entries that other nodes know to be committed. A log that ends in an earlier
+	// CommittedTerms has the terms of entries that other nodes have, or know to be committed. A log that ends in an earlier
 	// term is applied only up to its commit index, and any other in full.
 	CommittedTerms map[raftgroup.ID][]uint64
 }

@@ -38,24 +38,35 @@ type Restorer interface {
 // Restore fills empty directories from restorer, and starts a new history of version.Supported with this site
 // as its only voter. Its indexes lie above those of the restored history, and of the one that has
 // knownIndex. Replicas of other histories ignore it until they are reset; empty ones join it. After an error,
-// the directories are empty again.
+// the directories are empty again. They count as empty if they have only the output of an interrupted call.
 func Restore(config Config, knownIndex uint64, restorer Restorer) error {
 	r := &restoration{Restorer: restorer, machines: config.Machines, knownIndex: knownIndex, start: time.Now()}
-	err := createStore(config, func(store *raftstore.Store, group raftgroup.ID, raftID uint64) error {
+	createGroup := func(store *raftstore.Store, group raftgroup.ID, raftID uint64) error {
 		r.store = store
 		if err := r.installGroup(group, raftID); err != nil || int(group) < len(r.machines)-1 {
 			return err
 		}
 		return r.adaptGroups()
-	})
+	}
+	err := createStore(config, createGroup)
+	if errors.Is(err, errUnfinishedStore) {
+		if err = discardStore(config); err == nil {
+			err = createStore(config, createGroup)
+		}
+	}
 	if err == nil || r.store == nil {
 		return err
 	}
-	incomplete, moveError := raftstore.MoveAside(config.getStoreOptions(), ".incomplete-"+r.start.UTC().Format(suffixLayout))
+	return errors.Join(err, discardStore(config))
+}
+
+// discardStore deletes the output of a createStore that has not finished.
+func discardStore(config Config) error {
+	incomplete, err := raftstore.MoveAside(config.getStoreOptions(), ".incomplete-"+time.Now().UTC().Format(suffixLayout))
 	for _, root := range incomplete {
-		moveError = errors.Join(moveError, os.RemoveAll(root))
+		err = errors.Join(err, os.RemoveAll(root))
 	}
-	return errors.Join(err, moveError)
+	return err
 }
 
 // restoration is one call of Restore.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/consensus/raftstore"
 )
 
 // emptyRestorer sends empty groups of federation version 1.
@@ -50,4 +52,33 @@ func TestRestoreActivatesEachGroupBeforeItAdaptsIt(t *testing.T) {
 		versions = append(versions, entry.Version)
 	}}))
 	require.Equal(t, slices.Repeat([]uint32{version.Supported}, len(config.Machines)), versions)
+}
+
+func TestInterruptedRestoreIsNoSourceAndCanBeRepeated(t *testing.T) {
+	machine := func(kv.Writer, kv.LogEntry) ([]byte, error) { return nil, nil }
+	config := Config{
+		Site: "north", SiteID: 1, Directories: []string{t.TempDir()}, Logger: slog.New(slog.DiscardHandler),
+		Machines: []kv.ApplyFunc{machine, machine, machine},
+	}
+	interruptRestore := func() {
+		r := &restoration{Restorer: emptyRestorer{}, machines: config.Machines}
+		require.ErrorIs(t, createStore(config, func(store *raftstore.Store, group raftgroup.ID, raftID uint64) error {
+			r.store = store
+			return errors.Join(r.installGroup(group, raftID), context.Canceled)
+		}), context.Canceled)
+	}
+	readResetReplica := func() error {
+		roots, err := Reset(config)
+		require.NoError(t, err)
+		reset := &ResetReplica{Root: roots[0], Machines: config.Machines}
+		return reset.ReadGroup(raftgroup.Access, func(kv.Reader, *pb.RaftAppliedState) error { return nil })
+	}
+	interruptRestore()
+	require.ErrorContains(t, readResetReplica(), "interrupted")
+
+	interruptRestore()
+	restorer := emptyRestorer{func(kv.Writer, kv.LogEntry, []SourceGroup) {}}
+	require.NoError(t, Restore(config, 0, restorer))
+	require.ErrorContains(t, Restore(config, 0, restorer), "already hold metadata")
+	require.NoError(t, readResetReplica())
 }

@@ -22,7 +22,7 @@ that no replica has noticed yet is not detected; the runbook passes `--source-on
 A killed replica's stored commit index is written only with its next entry, so it usually precedes the last acknowledged command. Cutting
 the log there would lose exactly the last revocation or snapshot. The whole log is therefore applied, which is what a new leader would do,
 unless some node knows a commit in a later term. Only then does the log end at its commit index. That replaced 112 lines which discounted
-indexes and searched for uncommitted changes. A running core offers only what it has applied.
+indexes and searched for uncommitted changes. A running core offers its log by the same rule.
 
 ## Groups of different times
 

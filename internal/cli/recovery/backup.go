@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"os"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -36,8 +35,8 @@ grant and manifest, and no file content or secret key. Only its owner can read i
 }
 
 func (s session) backUp(ctx context.Context, request *pb.BackUpRequest, path string) error {
-	if _, err := os.Lstat(path); err == nil {
-		return errcode.New(errcode.Invalid, "%q exists; a backup never replaces a file", path)
+	if err := backup.CheckUnusedPath(path); err != nil {
+		return err
 	}
 	header := backup.NewHeader(s.profile.Trust.GetRegistry(), s.profile.Principal.Site)
 	header.IsConfirmed = !request.AllowStale

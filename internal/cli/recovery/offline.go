@@ -4,13 +4,11 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fedstore/fedstore/internal/base/diskguard"
 	"github.com/fedstore/fedstore/internal/base/errcode"
-	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/consensus"
@@ -69,23 +67,4 @@ func loadCoreConfiguration(path string) (*config.Node, error) {
 		err = errcode.New(errcode.Invalid, "--config %q configures a %s, expected a core", path, configuration.Role)
 	}
 	return configuration, err
-}
-
-func newResetCommand(environment *command.Environment) *cobra.Command {
-	return newOfflineCommand(environment, &cobra.Command{
-		Use: "reset --config FILE", Short: "Move a stopped core's metadata aside, so that it starts empty", Args: cobra.NoArgs,
-		Long: `An empty core copies the metadata from the other sites. Use this for a replica that is corrupt, before
-'core restore', and at the other sites after it. Keys are kept, and no metadata is deleted.`,
-	}, func(_ context.Context, stopped stoppedCore, _ []string) error {
-		moved, err := consensus.Reset(stopped.replica)
-		if err != nil {
-			return err
-		}
-		text := "the core held no metadata"
-		if len(moved) > 0 {
-			text = "moved the metadata to " + names.EscapeText(strings.Join(moved, " and ")) + "; keep it until the core has caught up, " +
-				"since 'fedstore core restore' reads it"
-		}
-		return environment.PrintResult(map[string][]string{"moved_to": append([]string{}, moved...)}, text)
-	})
 }

@@ -76,6 +76,7 @@ func (s stoppedCore) restoreMetadata(ctx context.Context, path string, options r
 	if err := cmp.Or(ctx.Err(), err, requireNoMajority(reports)); err != nil {
 		return nil, err
 	}
+	s.includeRunningLogs(ctx, reports, chosen)
 	for {
 		r := &restoration{
 			ctx: ctx, core: s, options: options, reports: reports, chosen: chosen,

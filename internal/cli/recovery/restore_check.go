@@ -174,7 +174,7 @@ func (r *restoration) checkSurvivorReports(indexes backup.Indexes, newest *pb.Si
 func (r *restoration) checkSelection(state kv.Reader, groups restoredGroups, inventories storeInventories) error {
 	indexes := backup.Indexes{groups[raftgroup.Access].Applied.Index, groups[raftgroup.Durability].Applied.Index}
 	reasons := r.checkSurvivorReports(indexes, r.core.Trust.GetRegistry())
-	incomplete, err := groups.listIncompleteProjects()
+	incomplete, err := backup.ListIncompleteProjects(groups)
 	if err != nil {
 		return err
 	}

@@ -19,28 +19,6 @@ import (
 // restoredGroups is indexed by raftgroup.ID. Each group may be ahead of the access group or behind it.
 type restoredGroups []consensus.SourceGroup
 
-// listIncompleteProjects returns the names of the projects that have published items which a shard lacks.
-func (g restoredGroups) listIncompleteProjects() (names []string, _ error) {
-	projects, err := sharing.ListProjects(g[raftgroup.Access].Reader, func(*pb.Project) bool { return true })
-	if err != nil {
-		return nil, err
-	}
-	for _, project := range projects {
-		for _, required := range project.Positions {
-			// A shard that is ahead may have pruned what a later version has removed or replaced.
-			prunedVersion, err := index.GetPrunedVersion(g[required.Group].Reader, project.Id)
-			if err != nil {
-				return nil, err
-			}
-			if required.Index > g[required.Group].Applied.Index || prunedVersion > project.Version {
-				names = append(names, project.Name)
-				break
-			}
-		}
-	}
-	return names, nil
-}
-
 func (g restoredGroups) adaptShard(group raftgroup.ID, tx kv.Writer, entry kv.LogEntry) error {
 	collections, err := sharing.ListCollections(g[raftgroup.Access].Reader)
 	for _, collection := range collections {

@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/server/core/backup"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
 
@@ -32,7 +33,7 @@ func TestProjectIsIncompleteIfALaterShardHasPrunedItsItems(t *testing.T) {
 		require.NoError(t, err)
 	}
 	listIncomplete := func() []string {
-		names, err := groups.listIncompleteProjects()
+		names, err := backup.ListIncompleteProjects(groups)
 		require.NoError(t, err)
 		return names
 	}

@@ -21,7 +21,7 @@ type sourceKind int
 const (
 	backupFile sourceKind = iota
 	runningReplica
-	// resetReplica is the only kind whose last entries are not known to be committed.
+	// resetReplica has entries that are not known to be committed, as has runningReplica after includeRunningLogs.
 	resetReplica
 )
 
@@ -36,6 +36,10 @@ type source struct {
 	// hasMismatch is set if the replica knows that replicas have diverged.
 	hasMismatch bool
 	sendGroup   func(context.Context, raftgroup.ID, func(*pb.RaftSnapshotChunk) error) error
+	// logEnds is pb.RestoreSources.LogEnds of a runningReplica, and includesLog is set for each group whose state is
+	// that after the whole log.
+	logEnds     []*pb.RaftAppliedState
+	includesLog map[raftgroup.ID]bool
 	// failure is the error of sendGroup, after which the source is not selected again.
 	failure error
 }
@@ -71,19 +75,21 @@ func newResetSource(replica *consensus.ResetReplica) (_ *source, err error) {
 // listRemoteSources returns the replica of the running core of site, and its newest backup.
 func listRemoteSources(ctx context.Context, site string, client pb.ReplicaWitnessClient) (sources []*source, _ error) {
 	listed, err := client.ListRestoreSources(ctx, &pb.Empty{})
-	if errcode.IsUnimplemented(err) {
+	if errcode.IsUnimplemented(err) || err == nil && len(listed.LogEnds) != len(listed.ReplicaStates) {
 		return nil, errEarlierRelease
 	} else if err != nil {
 		return nil, err
 	}
 	addSource := func(backupPath []byte, remote *source) {
 		remote.sendGroup = func(ctx context.Context, group raftgroup.ID, send func(*pb.RaftSnapshotChunk) error) error {
-			return receiveStream(ctx, client.ReadSourceGroup, &pb.SourceGroupRequest{Group: group, BackupPath: backupPath}, send)
+			request := &pb.SourceGroupRequest{Group: group, BackupPath: backupPath, IncludesLog: remote.includesLog[group]}
+			return receiveStream(ctx, client.ReadSourceGroup, request, send)
 		}
 		sources = append(sources, remote)
 	}
 	addSource(nil, &source{
 		kind: runningReplica, description: "the running core of " + site, states: listed.ReplicaStates, hasMismatch: listed.HasMismatch,
+		logEnds: listed.LogEnds, includesLog: map[raftgroup.ID]bool{},
 	})
 	if len(listed.BackupPath) > 0 {
 		description := fmt.Sprintf("the backup %q of the core of %s", listed.BackupPath, site)

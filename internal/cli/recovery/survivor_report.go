@@ -48,6 +48,8 @@ type survivorReport struct {
 	status  *pb.ReplicaStatus
 	replica *replica
 	sources []*source
+	// replicaReport is that of a running core's replica, or nil.
+	replicaReport *survivorReport
 }
 
 // replica is a surviving copy of the metadata, of any history.
@@ -103,25 +105,9 @@ func (s stoppedCore) readResetReplicas(ctx context.Context, nodes []*survivorRep
 	return reports
 }
 
-// listCommittedTerms returns the terms of the entries that survivors know to be committed.
-func listCommittedTerms(reports []*survivorReport) map[raftgroup.ID][]uint64 {
-	terms := map[raftgroup.ID][]uint64{}
-	addTerm := func(group int, term uint64) { terms[raftgroup.ID(group)] = append(terms[raftgroup.ID(group)], term) }
-	for _, report := range reports {
-		for group, term := range report.committedTerms {
-			addTerm(group, term)
-		}
-	}
-	for _, other := range slices.DeleteFunc(listSources(reports), func(other *source) bool { return other.kind == resetReplica }) {
-		for group, state := range other.states {
-			addTerm(group, state.GetTerm())
-		}
-	}
-	return terms
-}
-
 func (s stoppedCore) readResetReplica(ctx context.Context, root string, reports []*survivorReport) (*survivorReport, error) {
-	reset := &consensus.ResetReplica{Root: root, Machines: s.replica.Machines, CommittedTerms: listCommittedTerms(reports)}
+	others := slices.DeleteFunc(listSources(reports), func(other *source) bool { return other.kind == resetReplica })
+	reset := &consensus.ResetReplica{Root: root, Machines: s.replica.Machines, CommittedTerms: listLeaderTerms(reports, others)}
 	sendExtract := func(_ context.Context, request *pb.ReplicaExtractRequest, send func(*pb.ReplicaExtractChunk) error) error {
 		return reset.ReadGroup(request.Group, func(state kv.Reader, last *pb.RaftAppliedState) error {
 			return backup.SendExtract(state, last.GetIndex(), last.GetTerm(), request, send)
@@ -210,6 +196,7 @@ func (s stoppedCore) askNode(ctx context.Context, target transport.Target) []*su
 	sendExtract := func(
 		ctx context.Context, request *pb.ReplicaExtractRequest, send func(*pb.ReplicaExtractChunk) error,
 	) error {
+		request.IncludesLog = len(node.sources) > 0 && node.sources[0].includesLog[request.Group]
 		return receiveStream(ctx, client.GetReplicaExtract, request, send)
 	}
 	state, err := s.readReplica(ctx, node.site, &replica{sendExtract: sendExtract})
@@ -218,6 +205,7 @@ func (s stoppedCore) askNode(ctx context.Context, target transport.Target) []*su
 		node.sources = slices.DeleteFunc(node.sources, func(remote *source) bool { return remote.kind == runningReplica })
 		return []*survivorReport{node}
 	}
+	node.replicaReport = state
 	return []*survivorReport{node, state}
 }
 

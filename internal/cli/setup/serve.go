@@ -55,12 +55,14 @@ func newServeCommand(environment *command.Environment) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			for {
+			for isDiskTrusted := false; ; {
 				runtime, err := node.Open(configuration, logger)
 				if err != nil {
 					return fmt.Errorf("%s: %w", configPath, err)
 				}
+				runtime.IsDiskTrusted.Store(isDiskTrusted)
 				err = runtime.Serve(subcommand.Context(), constructors[role])
+				isDiskTrusted = runtime.IsDiskTrusted.Load() && errors.Is(err, node.ErrHistoryAbandoned)
 				_ = runtime.Close() // It cannot fail.
 				if !errors.Is(err, node.ErrFenced) && !errors.Is(err, node.ErrHistoryAbandoned) {
 					return err

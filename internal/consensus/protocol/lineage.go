@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -27,6 +28,12 @@ func toLineage(term uint64) uint64 { return 1 + term>>lineageShift }
 
 // IsSameLineage reports whether no restore separates two terms.
 func IsSameLineage(term, otherTerm uint64) bool { return toLineage(term) == toLineage(otherTerm) }
+
+// IsSuperseded reports whether one of otherTerms, those of entries at other nodes, shows that a later leader has
+// followed that of lastTerm. A log that ends in lastTerm may then have entries that never committed.
+func IsSuperseded(lastTerm uint64, otherTerms []uint64) bool {
+	return slices.ContainsFunc(otherTerms, func(term uint64) bool { return term > lastTerm && IsSameLineage(term, lastTerm) })
+}
 
 // getLineage returns the history that this replica belongs to, or 0 while it has no state.
 func (r *Replica) getLineage() uint64 {

@@ -2,6 +2,7 @@ package raftstore
 
 import (
 	"errors"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -16,8 +18,8 @@ import (
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
 )
 
-// replayBatchBytes bounds the log entries that ReadMovedGroup decodes at a time.
-const replayBatchBytes = 16 << 20
+// errUnfinished describes a store without a Raft ID. Its groups have the indexes of a history that never began.
+var errUnfinished = errors.New("it is empty, or the output of an interrupted 'init' or 'core restore'")
 
 // labelEmptyMirror supersedes the copy on a disk that is absent or hung, from which Open would otherwise start.
 // That copy gets suffix when it returns.
@@ -51,9 +53,26 @@ func ListMovedCopies(options Options, suffixPrefix string) (roots []string) {
 	return roots
 }
 
+// unlockedFS creates no lock file, which root would otherwise own in a copy that stays in use.
+type unlockedFS struct{ vfs.FS }
+
+func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+// ListStoredIndexes returns the applied index of group in each readable copy of a stopped store, which it does not change.
+func ListStoredIndexes(options Options, group uint32) (indexes []uint64) {
+	for _, root := range addSubdirectory(slices.Concat(options.Directories, options.SpareDirectories)) {
+		if database, err := openReadOnly(root, stateDatabases[min(int(group), len(stateDatabases)-1)].name); err == nil {
+			state, _ := getMessage[pb.RaftAppliedState](database, makePrefix(group, kindApplied))
+			indexes = append(indexes, state.GetIndex())
+			_ = database.Close() // Nothing was written.
+		}
+	}
+	return indexes
+}
+
 func openReadOnly(root, name string) (*pebble.DB, error) {
 	return pebble.Open(filepath.Join(root, name), &pebble.Options{
-		ReadOnly: true, Logger: pebbleLogger{slog.New(slog.DiscardHandler)},
+		ReadOnly: true, FS: unlockedFS{vfs.Default}, Logger: pebbleLogger{slog.New(slog.DiscardHandler)},
 		// The read returns the error. Pebble's default listener would end the process.
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	})
@@ -70,14 +89,9 @@ func HasMovedMismatch(root string) (bool, error) {
 }
 
 // getLastRetainedIndex returns the index up to which a new leader with log would commit it. The stored commit index
-// lags the acknowledged entries, so it applies only if one of committedTerms shows that a later leader has committed.
+// lags the acknowledged entries, so it applies only if the log is superseded.
 func getLastRetainedIndex(log *pb.RaftLogState, committedTerms []uint64) uint64 {
-	var lastTerm uint64
-	for _, start := range log.GetTermStarts() {
-		lastTerm = start.Term
-	}
-	isLater := func(term uint64) bool { return term > lastTerm && protocol.IsSameLineage(term, lastTerm) }
-	if slices.ContainsFunc(committedTerms, isLater) {
+	if protocol.IsSuperseded(GetLogEnd(log).Term, committedTerms) {
 		return min(log.GetCommit(), log.GetLastIndex())
 	}
 	return log.GetLastIndex()
@@ -97,24 +111,14 @@ func ReadMovedGroup(
 		return err
 	}
 	defer func() { err = errors.Join(err, s.getState(group).Close()) }()
+	if err := s.loadIdentity(); err != nil {
+		return err
+	} else if s.RaftID == 0 {
+		return errUnfinished
+	}
 	stored, err := s.LoadGroup(group)
 	if err != nil {
 		return err
 	}
-	batch := s.getState(group).NewIndexedBatch()
-	defer batch.Close()
-	spaces, closeIterators := newSpaces(batch, group)
-	defer closeIterators()
-	applier, state := protocol.NewApplier(machine, stored.Applied), stored.Applied
-	lastIndex := getLastRetainedIndex(stored.Log, committedTerms)
-	for state != nil && state.GetIndex() < lastIndex {
-		entries, err := s.scanEntries(group, state.GetIndex()+1, lastIndex+1, replayBatchBytes)
-		if err != nil {
-			return err
-		}
-		if state, _, err = applier.Apply(spaces, entries); err != nil {
-			return err
-		}
-	}
-	return visit(&View{spaceReader: spaceReader{batch, makePrefix(group, kindMachine)}, State: state, group: group})
+	return s.ReadAfterLog(group, machine, getLastRetainedIndex(stored.Log, committedTerms), visit)
 }

@@ -74,6 +74,16 @@ func (t *Trust) IsAbandoned(logIndex uint64) bool {
 		raftgroup.IsSameHistory(logIndex, t.GetAbandonedIndex())
 }
 
+// SetReplicaIndex gives the access log index with which a core has started, or 0.
+func (t *Trust) SetReplicaIndex(logIndex uint64) { t.replicaIndex.Store(logIndex) }
+
+// isRefused reports whether registry follows the undone restore, which a reset core serves until it has caught up, while
+// this core's replica precedes that. An empty core takes it, because it may have been reset to follow that restore after all.
+func (t *Trust) isRefused(registry *pb.SiteRegistry) bool {
+	replicaIndex := t.replicaIndex.Load()
+	return replicaIndex != 0 && raftgroup.IsLaterHistory(registry.GetVersion(), replicaIndex) && t.IsAbandoned(registry.GetVersion())
+}
+
 // GetAbandonedIndex returns a log index of the last history that AbandonHistory has left, or 0.
 func (t *Trust) GetAbandonedIndex() uint64 { return t.abandonedIndex.Load() }
 

@@ -40,6 +40,8 @@ type Trust struct {
 	hasAbandonedHistory atomic.Bool
 	// abandonedIndex is the content of abandonedIndexFile.
 	abandonedIndex atomic.Uint64
+	// replicaIndex is from SetReplicaIndex.
+	replicaIndex atomic.Uint64
 
 	updateMutex sync.Mutex // serializes replacements of snapshot
 	saveMutex   sync.Mutex // serializes writes to state
@@ -118,7 +120,7 @@ func (t *Trust) Update(registry *pb.SiteRegistry) {
 	// The registry that an agent cached before its upgrade can differ in the federation version alone.
 	order := cmp.Or(cmp.Compare(registry.GetVersion(), current.registry.GetVersion()),
 		cmp.Compare(registry.GetFederationVersion(), current.registry.GetFederationVersion()))
-	isNewer := order > 0 && registry.GetFederationId() == current.registry.GetFederationId()
+	isNewer := order > 0 && registry.GetFederationId() == current.registry.GetFederationId() && !t.isRefused(registry)
 	if isNewer {
 		t.snapshot.Store(newTrustSnapshot(registry))
 		close(current.replaced)

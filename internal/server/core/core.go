@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -59,6 +60,7 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	config.ListSpareDirectories = runtime.Config.ListCurrentSpares
 	config.CanWriteSpare = func(spare string) bool { return runtime.Config.CanWriteSpare(federationID, spare) }
 	config.CheckDirectory = func(directory string) error { return runtime.Config.CheckStateDirectory(federationID, directory) }
+	config.PlainMachines = slices.Clone(config.Machines)
 	totalCache := totals.NewCache(config.Machines)
 	commandIndexes := logwitness.TrackCommands(config.Machines)
 	replica, err := openReplica(runtime, config)

@@ -42,6 +42,8 @@ type Runtime struct {
 	Metrics *prometheus.Registry
 	// GetMaintenanceTimes is set by the constructor of a store, for its reports.
 	GetMaintenanceTimes func() *pb.MaintenanceTimes
+	// IsDiskTrusted is set once `core recover` has ended a core's wait. It outlasts a restart within the process.
+	IsDiskTrusted atomic.Bool
 
 	// The role's constructor sets these three, and they are read only while isServing is set.
 	collectors     []func(context.Context, Samples) error

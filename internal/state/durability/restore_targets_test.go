@@ -235,12 +235,7 @@ func TestPreservedTargetStaysReplacedUntilItsRelease(t *testing.T) {
 		err := contentstate.CheckReplacedDeletion(f.state, f.loadTable(), 0, &pb.ReplacedStripe{StripeId: targetID}, 0)
 		require.ErrorContains(t, err, "stripe approve-release")
 
-		f.requireApplied(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ApproveRelease{
-			ApproveRelease: &pb.ApproveReleaseCommand{
-				RestoreLogIndex: restoreID, Site: "site01",
-				Rule: &pb.ApprovalRule{EligibleSites: []string{"site01"}, LifetimeNs: int64(time.Hour)},
-			},
-		}})
+		f.releaseRestore(restoreID)
 		f.deleteReplacedStripes()
 		require.Nil(t, f.getStripe(targetID))
 	}

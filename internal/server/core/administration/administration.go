@@ -23,10 +23,18 @@ type service struct {
 	replica *consensus.Node
 }
 
-// New registers the service on runtime.Server. It has no background work.
+// New registers the service on runtime.Server. Its background work repeats a `core recover` after the core has restarted itself.
 func New(runtime *node.Runtime, replica *consensus.Node) (node.Service, error) {
 	pb.RegisterReplicaAdministrationServer(runtime.Server, &service{runtime: runtime, replica: replica})
-	return func(ctx context.Context) error { <-ctx.Done(); return nil }, nil
+	return func(ctx context.Context) error {
+		if runtime.IsDiskTrusted.Load() {
+			if _, err := replica.TrustDisk(ctx); err != nil && ctx.Err() == nil {
+				runtime.Logger.Warn("cannot repeat 'core recover' after the restart", "error", err)
+			}
+		}
+		<-ctx.Done()
+		return nil
+	}, nil
 }
 
 func (s *service) requireOwnAdministrator(ctx context.Context) (principal.Principal, error) {
@@ -68,6 +76,9 @@ func (s *service) TrustDisk(ctx context.Context, _ *pb.Empty) (*pb.TrustDiskResp
 	}
 	s.runtime.Logger.Warn("an administrator vouches for the metadata disk", "administrator", caller.GetAddress())
 	groups, err := s.replica.TrustDisk(ctx)
+	if len(groups) > 0 {
+		s.runtime.IsDiskTrusted.Store(true)
+	}
 	return &pb.TrustDiskResponse{RecoveredGroups: groups, ListsGroups: true}, err
 }
 
@@ -82,7 +93,12 @@ func (s *service) BackUp(request *pb.BackUpRequest, stream pb.ReplicaAdministrat
 		}
 	}
 	s.runtime.Logger.Info("backing up the metadata", "administrator", caller.GetAddress())
-	return s.replica.BackUp(stream.Send)
+	if request.GetAllowStale() {
+		return s.replica.BackUp(stream.Send)
+	}
+	return backup.ReadConsistentBackup(stream.Context(), s.replica, func(views *consensus.Backup) error {
+		return views.SendSnapshots(stream.Send)
+	})
 }
 
 // RecordExport makes compactions keep the stripes of the backup.

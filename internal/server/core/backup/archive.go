@@ -15,6 +15,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/diskguard"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/statedir"
 )
 
@@ -35,6 +36,8 @@ const (
 type archive struct {
 	stateDirectories []string
 	getDiskUsage     func(path string) (vfs.DiskUsage, error)
+	// unreleasedIndex is a log index of the present history while its restore is not released, and otherwise 0.
+	unreleasedIndex uint64
 }
 
 type archivedFile struct {
@@ -56,6 +59,18 @@ func (a archive) listFiles() (files []archivedFile) {
 	}
 	slices.SortFunc(files, func(a, b archivedFile) int { return cmp.Compare(a.sequence, b.sequence) })
 	return files
+}
+
+// listRemovableFiles is listFiles without the backups of other histories that an unreleased restore preserves, because
+// only they may name the preserved fragments. Those count towards no limit.
+func (a archive) listRemovableFiles() []archivedFile {
+	return slices.DeleteFunc(a.listFiles(), func(file archivedFile) bool {
+		if a.unreleasedIndex == 0 {
+			return false
+		}
+		logIndex, err := diskguard.CallIn(a.getDisk(filepath.Dir(file.path)), func() (uint64, error) { return readFirstIndex(file.path) })
+		return err != nil || !raftgroup.IsSameHistory(logIndex, a.unreleasedIndex)
+	})
 }
 
 func listDirectory(directory string) (files []archivedFile, _ error) {
@@ -103,7 +118,7 @@ func (a archive) addFile(header *pb.BackupHeader, source Source) (*fullBackup, e
 			failures = append(failures, err)
 			continue
 		}
-		files := a.listFiles()
+		files := a.listRemovableFiles()
 		for _, file := range files[:max(0, len(files)-maxArchivedCount)] {
 			err = errors.Join(err, a.removeFile(file.path))
 		}
@@ -115,7 +130,7 @@ func (a archive) addFile(header *pb.BackupHeader, source Source) (*fullBackup, e
 // removeIntermediateFile removes the backup before the newest if it followed its own predecessor within
 // interval, so that requested backups do not displace the periodic ones.
 func (a archive) removeIntermediateFile(interval time.Duration) error {
-	files := a.listFiles()
+	files := a.listRemovableFiles()
 	if len(files) < 3 {
 		return nil
 	}
@@ -145,7 +160,7 @@ func (a archive) writeWithinLimits(added *fullBackup, header *pb.BackupHeader, s
 		if err != nil {
 			return err
 		}
-		files := slices.DeleteFunc(a.listFiles(), func(file archivedFile) bool {
+		files := slices.DeleteFunc(a.listRemovableFiles(), func(file archivedFile) bool {
 			return filepath.Dir(file.path) != directory
 		})
 		maxBytes := int64(usage.TotalBytes / capacityDivisor)

@@ -16,7 +16,7 @@ import (
 
 func TestArchiveIsBoundedInNumberAndSpace(t *testing.T) {
 	usage := vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}
-	a := archive{[]string{t.TempDir(), t.TempDir()}, func(string) (vfs.DiskUsage, error) { return usage, nil }}
+	a := archive{stateDirectories: []string{t.TempDir(), t.TempDir()}, getDiskUsage: func(string) (vfs.DiskUsage, error) { return usage, nil }}
 	now := time.Now()
 	addFile := func(sizeBytes int) error {
 		now = now.Add(-time.Hour) // the clock does not decide which backups stay
@@ -59,7 +59,7 @@ func TestArchiveIsBoundedInNumberAndSpace(t *testing.T) {
 
 func TestRequestedBackupsDoNotDisplacePeriodicOnes(t *testing.T) {
 	usage := vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}
-	a := archive{[]string{t.TempDir()}, func(string) (vfs.DiskUsage, error) { return usage, nil }}
+	a := archive{stateDirectories: []string{t.TempDir()}, getDiskUsage: func(string) (vfs.DiskUsage, error) { return usage, nil }}
 	start := time.Unix(1e9, 0)
 	for hour := range 60 {
 		header := &pb.BackupHeader{TimeNs: start.Add(time.Duration(hour) * time.Hour).UnixNano()}
@@ -75,7 +75,7 @@ func TestRequestedBackupsDoNotDisplacePeriodicOnes(t *testing.T) {
 }
 
 func TestBaseOfAnIncrementMustHaveTheWrittenBytes(t *testing.T) {
-	a := archive{[]string{t.TempDir()}, vfs.Default.GetDiskUsage}
+	a := archive{stateDirectories: []string{t.TempDir()}, getDiskUsage: vfs.Default.GetDiskUsage}
 	base, err := a.addFile(&pb.BackupHeader{}, func(send func(*pb.RaftSnapshotChunk) error) error {
 		return send(&pb.RaftSnapshotChunk{Pairs: make([]byte, readSizeBytes)})
 	})
@@ -92,4 +92,34 @@ func TestBaseOfAnIncrementMustHaveTheWrittenBytes(t *testing.T) {
 		require.NoError(t, os.WriteFile(base.path, content, 0o600))
 		require.Error(t, a.verifyBase(t.Context(), base), name)
 	}
+}
+
+func TestBackupsOfAnEarlierHistoryStayUntilTheRelease(t *testing.T) {
+	const restoreIndex, sizeBytes = 1 << 40, 10_000
+	usage := vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}
+	a := archive{stateDirectories: []string{t.TempDir()}, getDiskUsage: func(string) (vfs.DiskUsage, error) { return usage, nil }}
+	addFile := func(logIndex uint64) {
+		_, err := a.addFile(&pb.BackupHeader{}, func(send func(*pb.RaftSnapshotChunk) error) error {
+			return send(&pb.RaftSnapshotChunk{Header: &pb.RaftSnapshotHeader{State: &pb.RaftAppliedState{Index: logIndex}}, Pairs: make([]byte, sizeBytes)})
+		})
+		require.NoError(t, err)
+	}
+	addFile(50)
+	addFile(60)
+	earlierFiles := a.listFiles()
+	a.unreleasedIndex = restoreIndex
+	addFile(restoreIndex)
+	require.NoError(t, a.removeIntermediateFile(time.Hour))
+	for range maxArchivedCount {
+		addFile(restoreIndex)
+	}
+	require.Len(t, a.listFiles(), len(earlierFiles)+maxArchivedCount)
+	usage.TotalBytes = capacityDivisor * sizeBytes * 5 / 2
+	addFile(restoreIndex)
+	require.Equal(t, earlierFiles, a.listFiles()[:2])
+	require.Len(t, a.listFiles(), 4)
+
+	a.unreleasedIndex = 0
+	addFile(restoreIndex)
+	require.Len(t, a.listFiles(), 2)
 }

@@ -7,7 +7,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -106,19 +105,24 @@ func writeToDisk(
 	return written, disk.RunCall(func() error { return statedir.SyncDirectory(filepath.Dir(path)) })
 }
 
-// renameExclusively fails if path exists. It reserves the name with an empty file, because removable disks and
-// network file systems may lack both hard links and an exclusive rename.
-func renameExclusively(temporaryPath, path string) error {
-	reservation, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if errors.Is(err, fs.ErrExist) {
+// CheckUnusedPath fails if a backup at path would replace a file.
+func CheckUnusedPath(path string) error {
+	if _, err := os.Lstat(path); err == nil {
 		return errcode.New(errcode.Invalid, "%q exists; a backup never replaces a file", path)
-	} else if err != nil {
-		return err
-	}
-	if err = errors.Join(reservation.Close(), os.Rename(temporaryPath, path)); err != nil {
-		return errors.Join(err, os.Remove(path))
 	}
 	return nil
+}
+
+// renameExclusively fails if path exists, and may leave temporaryPath. path never names a partial file. Removable disks
+// and network file systems may lack hard links; the check and the rename are then two calls.
+func renameExclusively(temporaryPath, path string) error {
+	if os.Link(temporaryPath, path) == nil {
+		return nil
+	}
+	if err := CheckUnusedPath(path); err != nil {
+		return err
+	}
+	return os.Rename(temporaryPath, path)
 }
 
 func writeContent(file io.Writer, header *pb.BackupHeader, source Source) (checksum []byte, _ error) {
@@ -169,6 +173,24 @@ func Open(file *os.File) (*Reader, error) {
 		return nil, errcode.New(errcode.Invalid, "%q has backup format %d; this program reads formats up to %d", file.Name(), version, incrementFormatVersion)
 	}
 	return reader, nil
+}
+
+// readFirstIndex returns the log index of the first group of the backup at path, which it does not verify.
+func readFirstIndex(path string) (uint64, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	reader := &Reader{input: bufio.NewReader(file)}
+	if _, err := reader.input.Discard(len(backupMagic)); err != nil {
+		return 0, err
+	}
+	if err := reader.readMessage(&pb.BackupHeader{}); err != nil {
+		return 0, err
+	}
+	chunk, err := reader.ReadChunk()
+	return chunk.GetHeader().GetState().GetIndex(), err
 }
 
 // verifyChecksum returns the rest of input, which must be the SHA-256 of its first contentSize bytes.

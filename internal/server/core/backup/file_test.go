@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -87,4 +88,20 @@ func TestUnconfirmedBackupHasTheTimeOfItsLog(t *testing.T) {
 	states := []*pb.RaftAppliedState{{TimeNs: 30}, {TimeNs: 20}, {TimeNs: 10}}
 	require.EqualValues(t, 20, GetStateTime(&pb.BackupHeader{TimeNs: 90}, states).UnixNano())
 	require.EqualValues(t, 90, GetStateTime(&pb.BackupHeader{TimeNs: 90, IsConfirmed: true}, states).UnixNano())
+}
+
+func TestBackupPathNeverNamesAnEmptyFile(t *testing.T) {
+	directory := t.TempDir()
+	for i := range 200 {
+		temporaryPath, path := filepath.Join(directory, fmt.Sprint("temporary", i)), filepath.Join(directory, fmt.Sprint(i))
+		require.NoError(t, os.WriteFile(temporaryPath, []byte("backup"), 0o600))
+		result := make(chan error, 1)
+		go func() { result <- renameExclusively(temporaryPath, path) }()
+		info, err := os.Lstat(path)
+		for err != nil && len(result) == 0 {
+			info, err = os.Lstat(path)
+		}
+		require.NoError(t, <-result)
+		require.True(t, err != nil || info.Size() > 0, "an interruption would leave an empty file")
+	}
 }

@@ -14,7 +14,7 @@ import (
 func TestBackupContinuesOnTheOtherDiskWhenOneHangs(t *testing.T) {
 	t.Parallel()
 	usage := vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}
-	a := archive{[]string{t.TempDir(), t.TempDir()}, func(string) (vfs.DiskUsage, error) { return usage, nil }}
+	a := archive{stateDirectories: []string{t.TempDir(), t.TempDir()}, getDiskUsage: func(string) (vfs.DiskUsage, error) { return usage, nil }}
 	hungDisk := diskguard.Directory{Path: a.stateDirectories[0], IsOptional: true}
 	for range 3 {
 		// The disk starts to hang during the first backup.

@@ -18,6 +18,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/server/node"
+	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 )
 
 const (
@@ -75,7 +76,20 @@ func NewSchedule(runtime *node.Runtime, replica *consensus.Node) *Schedule {
 // getArchive omits the disks of another federation or site, whose backups must be neither counted nor removed.
 func (s *Schedule) getArchive() archive {
 	federationID := s.runtime.Trust.GetRegistry().GetFederationId()
-	return archive{s.runtime.Config.ListOwnStateDirectories(federationID), vfs.Default.GetDiskUsage}
+	return archive{
+		stateDirectories: s.runtime.Config.ListOwnStateDirectories(federationID), getDiskUsage: vfs.Default.GetDiskUsage,
+		unreleasedIndex: s.getUnreleasedIndex(),
+	}
+}
+
+// getUnreleasedIndex returns archive.unreleasedIndex. A state that cannot be read releases nothing.
+func (s *Schedule) getUnreleasedIndex() uint64 {
+	view := s.replica.OpenView(raftgroup.Durability)
+	defer view.Close()
+	if stripestate.CheckRestoreReleased(view) == nil {
+		return 0
+	}
+	return view.AppliedIndex
 }
 
 // GetNewestTime returns when the newest backup was taken, or the zero time.
@@ -181,23 +195,27 @@ func (s *Schedule) takeBackup(ctx context.Context, mayBeIncrement bool) (path st
 
 // writeBackup writes a full backup if an increment is not worthwhile, or fails.
 func (s *Schedule) writeBackup(ctx context.Context, header *pb.BackupHeader, mayBeIncrement bool) (path string, _ error) {
-	addCancellation := func(source Source) Source {
+	newSource := func(sendViews func(*consensus.Backup, func(*pb.RaftSnapshotChunk) error) error) Source {
 		return func(send func(*pb.RaftSnapshotChunk) error) error {
-			return source(func(chunk *pb.RaftSnapshotChunk) error { return cmp.Or(ctx.Err(), send(chunk)) })
+			waitContext, cancel := context.WithTimeout(ctx, confirmationTimeout)
+			defer cancel()
+			return ReadConsistentBackup(waitContext, s.replica, func(views *consensus.Backup) error {
+				return sendViews(views, func(chunk *pb.RaftSnapshotChunk) error { return cmp.Or(ctx.Err(), send(chunk)) })
+			})
 		}
 	}
 	if base := s.base; mayBeIncrement && base != nil && base.sizeBytes >= minBaseBytes &&
 		s.runtime.Trust.GetRegistry().GetFederationVersion() >= version.V4 && s.isBaseIntact(ctx) {
-		source := func(send func(*pb.RaftSnapshotChunk) error) error {
-			return s.replica.BackUpIncrement(base.states, send)
-		}
-		path, err := s.getArchive().addIncrement(base, proto.CloneOf(header), addCancellation(source))
+		source := newSource(func(views *consensus.Backup, send func(*pb.RaftSnapshotChunk) error) error {
+			return views.SendIncrement(base.states, send)
+		})
+		path, err := s.getArchive().addIncrement(base, proto.CloneOf(header), source)
 		if err == nil {
 			return path, nil
 		}
 		s.runtime.Logger.Info("taking a full backup instead of an increment", "cause", err)
 	}
-	added, err := s.getArchive().addFile(header, addCancellation(s.replica.BackUp))
+	added, err := s.getArchive().addFile(header, newSource((*consensus.Backup).SendSnapshots))
 	if added == nil {
 		return "", err
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
@@ -37,6 +38,11 @@ func (w witness) GetReplicaExtract(
 	if err := w.authorizeRead(stream.Context(), request.Group); err != nil {
 		return err
 	}
+	if request.IncludesLog {
+		return w.replica.ReadWholeLog(request.Group, func(state kv.Reader, last *pb.RaftAppliedState) error {
+			return SendExtract(state, last.Index, last.Term, request, stream.Send)
+		})
+	}
 	view := w.replica.OpenView(request.Group)
 	defer view.Close()
 	return SendExtract(view, view.AppliedIndex, view.AppliedTerm, request, stream.Send)
@@ -60,8 +66,8 @@ func (w witness) ListRestoreSources(ctx context.Context, _ *pb.Empty) (*pb.Resto
 	if _, err := transport.RequirePeer(ctx, principal.RoleCore); err != nil {
 		return nil, err
 	}
-	states, err := w.replica.ListAppliedStates()
-	sources := &pb.RestoreSources{ReplicaStates: states, HasMismatch: len(w.replica.GetMismatches()) > 0}
+	states, logEnds, err := w.replica.ListGroupPositions()
+	sources := &pb.RestoreSources{ReplicaStates: states, LogEnds: logEnds, HasMismatch: len(w.replica.GetMismatches()) > 0}
 	if newest := FindNewestBackup(w.stateDirectories, w.trust.GetRegistry()); newest != nil {
 		sources.BackupPath, sources.BackupStates = []byte(newest.Path), newest.States
 	}
@@ -74,7 +80,7 @@ func (w witness) ReadSourceGroup(request *pb.SourceGroupRequest, stream pb.Repli
 	}
 	path := string(request.BackupPath)
 	if path == "" {
-		return w.replica.BackUpGroup(request.Group, stream.Send)
+		return w.replica.BackUpGroup(request.Group, request.IncludesLog, stream.Send)
 	}
 	if !slices.Contains(archive{stateDirectories: w.stateDirectories}.listPaths(), path) {
 		return errcode.New(errcode.NotFound, "%q is not one of this core's backups", path)

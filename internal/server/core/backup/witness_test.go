@@ -13,7 +13,7 @@ import (
 func TestNewestBackupIsNotOfAnUndoneRestore(t *testing.T) {
 	const restoreIndex = 1 << 40
 	usage := vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}
-	a := archive{[]string{t.TempDir()}, func(string) (vfs.DiskUsage, error) { return usage, nil }}
+	a := archive{stateDirectories: []string{t.TempDir()}, getDiskUsage: func(string) (vfs.DiskUsage, error) { return usage, nil }}
 	indexes := []uint64{50, restoreIndex}
 	for _, index := range indexes {
 		chunk := &pb.RaftSnapshotChunk{IsLast: true, Header: &pb.RaftSnapshotHeader{State: &pb.RaftAppliedState{Index: index}}}
@@ -29,7 +29,7 @@ func TestNewestBackupIsNotOfAnUndoneRestore(t *testing.T) {
 
 func TestNewestBackupIsNotOfAnotherFederation(t *testing.T) {
 	usage := vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}
-	a := archive{[]string{t.TempDir()}, func(string) (vfs.DiskUsage, error) { return usage, nil }}
+	a := archive{stateDirectories: []string{t.TempDir()}, getDiskUsage: func(string) (vfs.DiskUsage, error) { return usage, nil }}
 	own, foreign := &pb.SiteRegistry{FederationId: "own", Version: 50}, &pb.SiteRegistry{FederationId: "foreign", Version: 90}
 	for _, registry := range []*pb.SiteRegistry{own, foreign} {
 		chunk := &pb.RaftSnapshotChunk{IsLast: true, Header: &pb.RaftSnapshotHeader{State: &pb.RaftAppliedState{Index: registry.Version}}}

@@ -65,6 +65,7 @@ func New(runtime *node.Runtime, replica *consensus.Node, getBackupTime func() ti
 	pb.RegisterClockServer(runtime.Server, clockService{replica: replica})
 	runtime.Server.SetPublic(pb.Clock_GetVoterTime_FullMethodName)
 	runtime.AddWarnings(replica.ListReplicationWarnings)
+	runtime.Trust.SetReplicaIndex(replica.GetAppliedIndex(raftgroup.Access))
 	s.admissions.runtime = runtime
 	s.admissions.restoreRegistry()
 	s.endorsements = registerEndorsementService(runtime, func() bool {
@@ -158,6 +159,9 @@ func (s *service) pollPeer(ctx context.Context, peer *pb.Site) error {
 		return err
 	}
 	trust.Update(registry)
+	if trust.IsAbandoned(registry.GetVersion()) {
+		return errcode.New(errcode.Conflict, "site %q serves the site registry of an undone restore", peer.Name)
+	}
 	if trust.GetSite(s.runtime.Principal.Site).GetRetired() {
 		s.runtime.Logger.Warn("this site has left or was declared lost, so other sites refuse its nodes; run 'fedstore site resume' to return")
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 )
 
@@ -19,9 +20,16 @@ func CheckRestoreReleased(reader kv.Reader) error {
 	return err
 }
 
-// CheckNotPreserved returns errcode.Unavailable if the stores would keep fragments of stripe after its deletion,
-// because it is a recovered target that may have the only copy of a file which followed the backup.
-func CheckNotPreserved(table *keyspace.SiteTable, restores []*pb.MetadataRestore, stripe *pb.Stripe) error {
+// CheckNotPreserved returns errcode.Unavailable if stripe must stay until the last restore is released. That holds for
+// each stripe of an earlier history, which may still reference it. Before version.V5, it holds only for a recovered
+// target that may have the only copy of a file which followed the backup.
+func CheckNotPreserved(table *keyspace.SiteTable, header *pb.DurabilityHeader, stripe *pb.Stripe) error {
+	restores := header.GetRestores()
+	if last := GetLastRestore(restores); header.GetFormatVersion() >= keyspace.GetFormatVersion(version.V5) &&
+		stripe != nil && stripe.Id < last.GetLogIndex() && !last.IsReleased {
+		return errcode.New(errcode.Unavailable, "stripe %d stays, because the history before the last restore may need it; "+
+			"the sites' administrators must first run 'fedstore stripe approve-release %d'", stripe.Id, last.LogIndex)
+	}
 	isPreserved := func(group *pb.Group) bool { return IsPreserved(restores, group.Generation, true) }
 	if !table.IsFenced || IsRecovered(restores, stripe.GetId()) || !slices.ContainsFunc(stripe.GetGroups(), isPreserved) {
 		return nil

@@ -1,0 +1,105 @@
+package recovery
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/cli/command"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/network/transport"
+)
+
+const (
+	// promotionDelay exceeds the time for which a leader may still make a stopped core a voter.
+	promotionDelay = 3 * time.Second
+	// majorityTimeout covers promotionDelay, the election of other leaders, and their first confirmation.
+	majorityTimeout      = 12 * time.Second
+	majorityPollInterval = 250 * time.Millisecond
+)
+
+func newResetCommand(environment *command.Environment) *cobra.Command {
+	var isForced bool
+	subcommand := newOfflineCommand(environment, &cobra.Command{
+		Use: "reset --config FILE", Short: "Move a stopped core's metadata aside, so that it starts empty", Args: cobra.NoArgs,
+		Long: `An empty core copies the metadata from the other sites. Use this for a replica that is corrupt, before
+'core restore', and at the other sites after it. Keys are kept, and no metadata is deleted.
+
+Until the site has confirmed a restore, a core that has joined it is kept if the running cores need its vote.`,
+	}, func(ctx context.Context, stopped stoppedCore, _ []string) error {
+		if !isForced {
+			if err := stopped.checkVoteNotNeeded(ctx); err != nil {
+				return err
+			}
+		}
+		moved, err := consensus.Reset(stopped.replica)
+		if err != nil {
+			return err
+		}
+		text := "the core held no metadata"
+		if len(moved) > 0 {
+			text = "moved the metadata to " + names.EscapeText(strings.Join(moved, " and ")) + "; keep it until the core has caught up, " +
+				"since 'fedstore core restore' reads it"
+		}
+		return environment.PrintResult(map[string][]string{"moved_to": append([]string{}, moved...)}, text)
+	})
+	subcommand.Flags().BoolVar(&isForced, "force", false, "reset although the cores that follow a restore then have no majority")
+	return subcommand
+}
+
+// checkVoteNotNeeded protects a restore that this site has not confirmed yet. An empty core joins it by itself, and may
+// be a voter before its administrator resets it. It would return under a new Raft ID, which only a majority can add.
+func (s stoppedCore) checkVoteNotNeeded(ctx context.Context) error {
+	start, registry := time.Now(), s.Trust.GetRegistry()
+	if !s.Trust.GetSite(s.Config.Site).GetIsSuspended() || !consensus.HasHistory(s.replica, registry.GetVersion()) {
+		return nil
+	}
+	for {
+		maxStaleness := time.Since(start) - promotionDelay
+		isUnconfirmed := func(group *pb.ReplicaGroupStatus) bool { return time.Duration(group.StalenessNs) > maxStaleness }
+		hasMajority := func(status *pb.ReplicaStatus) bool { return !slices.ContainsFunc(status.Groups, isUnconfirmed) }
+		statuses := s.listPeerStatuses(ctx, registry)
+		if len(statuses) == 0 || slices.ContainsFunc(statuses, hasMajority) {
+			return ctx.Err()
+		}
+		if time.Since(start) >= majorityTimeout {
+			return errcode.New(errcode.Conflict, "the core was not reset: it already follows the last restore, whose running cores "+
+				"have no majority without it; start it again. To undo or repeat that restore, first stop those cores, or pass --force")
+		}
+		if err := timing.Sleep(ctx, majorityPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// listPeerStatuses returns the answers of the other sites' cores whose replicas are of the history of registry.
+func (s stoppedCore) listPeerStatuses(ctx context.Context, registry *pb.SiteRegistry) []*pb.ReplicaStatus {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	statuses := make([]*pb.ReplicaStatus, len(registry.Sites))
+	var calls sync.WaitGroup
+	for i, site := range registry.Sites {
+		calls.Go(func() {
+			if site.Name == s.Config.Site || site.State == pb.SiteState_SITE_STATE_LOST {
+				return
+			}
+			if connection, err := s.Dialer.GetConnection(transport.GetCoreTarget(site), ""); err == nil {
+				// A core that does not answer is no voter that runs.
+				statuses[i], _ = pb.NewReplicaAdministrationClient(connection).GetReplicaStatus(ctx, &pb.ReplicaStatusRequest{})
+			}
+		})
+	}
+	calls.Wait()
+	return slices.DeleteFunc(statuses, func(status *pb.ReplicaStatus) bool {
+		return len(status.GetGroups()) == 0 || !raftgroup.IsSameHistory(status.Groups[raftgroup.Access].AppliedIndex, registry.Version)
+	})
+}
