@@ -19,7 +19,6 @@ Independent testers (models) reported these.
 | Large files at 10 Gbit/s take 25 to 31% more CPU time than with 6960906, and the restore of 100,000 small files 9% more time. On a saturated disk, one run had a lookup p99 of 1.2 s | Three alternating runs. Sessions copy each byte twice more; the other two are not explained |
 | The activation adds the fragments' trailers to a site's use, so a full site exceeds its pledge until groups have moved away | By reading. Not fixed |
 | A small protect with a retention, or with a site already down, can still wait 12 s when its leaders' site fails | By reading. Not fixed |
-| After a mistaken restore that lost a site's admission, its readmission, and a restore of the first history, that site stays unreachable | Run twice. Another `core reset` and start of its core ends that. Not fixed |
 | `audit PROJECT:PATH` omits the key reads that concern only a duplicate file which has left the project | Run. `audit COLLECTION:PATH` and `audit PROJECT` have them |
 | Once a stripe is deleted, `audit COLLECTION:PATH` omits the reads of its seed through a duplicate or a former name, if either path has lost its copy | Run. `audit COLLECTION` has them. [Listing them for every path](bugs/audit/compaction_hides_readers_of_a_duplicate.md) would name false readers |
 | `archive` and `compact` wait while the cores read the base of their incremental backup, which grows with the index: 0.5 to 0.8 s of CPU time for 512 MiB. `archive` waits for at most 10 minutes | Run, on an overloaded machine. Only a read of every byte finds a damaged base, and reusing an earlier read would let one count |

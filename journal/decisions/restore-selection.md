@@ -14,8 +14,8 @@ copies although a replica had them, unless the administrator chose that replica.
 ## What "agree" can mean
 
 Two states of one lineage can be compared only at equal indexes, by their running hashes, or refuted by terms that fall while indexes rise.
-Replicas keep too few hashes to check a day-old backup against them. So a recorded mismatch at any survivor turns selection off. A divergence
-that no replica has noticed yet is not detected; the runbook passes `--source-only` for that case.
+Replicas keep too few hashes to check a day-old backup against them. So a recorded mismatch at any survivor turns selection off. So does a
+running core whose recent hashes contradict a source. Any other divergence is not detected; the runbook passes `--source-only` for that case.
 
 ## What "committed" can mean
 

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,14 +25,17 @@ func TestWitnessesStopASoleVoterOnOldDisks(t *testing.T) {
 		federation.RunAsUser(t, origin, "grant", "study", "bob@"+origin)
 	}
 
+	time.Sleep(3 * time.Second) // The witnesses record their entries once a second.
 	require.NoError(t, federation.KillTarget(t.Context(), origin+"-core"))
 	revertReplica()
 	require.NoError(t, federation.StartTarget(t.Context(), origin+"-core"))
 	require.Contains(t, federation.WaitForWarning(t, origin, "core_waiting", "core@"+origin), "a store or gateway saw")
 
-	// The store and the gateway forget the entries, and the profile does not.
+	// The store and the gateway remember the entries after their own restart, and the profile also after a recovery.
 	require.NoError(t, federation.KillTarget(t.Context(), origin))
 	require.NoError(t, federation.StartTarget(t.Context(), origin))
+	require.Contains(t, federation.WaitForWarning(t, origin, "core_waiting", "core@"+origin), "a store or gateway saw")
+	federation.RunAsAdmin(t, origin, "core", "recover")
 	federation.RunAsAdmin(t, origin, "user", "list")
 	refusal := federation.RequireExit(t, 4, profile, "project", "create", "forked", "--timeout", "5s")
 	require.Contains(t, string(refusal.Stderr), "runs on old disks")

@@ -85,7 +85,7 @@ func TestRestoreWithReplicas(t *testing.T) { runAcrossRestore(t, fixture.restore
 
 func TestRestoreWithoutReplicas(t *testing.T) {
 	runAcrossRestore(t, fixture.restoreWithoutReplicas, testNarrowingWaitsForPreservedFragments,
-		testRecoveredStripeIsErased, testRecoveredStripeWithLaterFileIsErased)
+		testRecoveredStripeWithLaterFileIsErased, testRecoveredStripeIsErased)
 }
 
 // Bug: restore_drops_named_file_from_project.
@@ -200,6 +200,8 @@ func (f fixture) recoverCompaction(awaitEvent func(), laterFiles files) (stripeI
 	return stripeID
 }
 
+// It follows the release of the restore.
+//
 // Bug: recovered_stripe_is_never_erased.
 func testRecoveredStripeIsErased(f fixture, awaitEvent func()) {
 	stripeID := f.recoverCompaction(awaitEvent, nil)

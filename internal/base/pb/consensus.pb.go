@@ -1483,8 +1483,11 @@ type RaftAppliedState struct {
 	DigestCursor []byte `protobuf:"bytes,11,opt,name=digest_cursor,json=digestCursor,proto3" json:"digest_cursor,omitempty"`
 	// Index of the entry that digested the last key; 0 until then.
 	DigestEndIndex uint64 `protobuf:"varint,12,opt,name=digest_end_index,json=digestEndIndex,proto3" json:"digest_end_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The first entry of each of the last terms, ascending and without a gap up to term. Replicas may know different
+	// numbers of them, and releases before federation version 5 know none.
+	TermStarts    []*RaftTermStart `protobuf:"bytes,13,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftAppliedState) Reset() {
@@ -1599,6 +1602,13 @@ func (x *RaftAppliedState) GetDigestEndIndex() uint64 {
 		return x.DigestEndIndex
 	}
 	return 0
+}
+
+func (x *RaftAppliedState) GetTermStarts() []*RaftTermStart {
+	if x != nil {
+		return x.TermStarts
+	}
+	return nil
 }
 
 type RaftSnapshotHeader struct {
@@ -2334,7 +2344,7 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\vRaftSession\x12\x17\n" +
 	"\asite_id\x18\x01 \x01(\rR\x06siteId\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x04R\x04boot\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xee\x03\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xab\x04\n" +
 	"\x10RaftAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x17\n" +
@@ -2350,7 +2360,9 @@ const file_fedstore_v1_consensus_proto_rawDesc = "" +
 	"\frunning_hash\x18\n" +
 	" \x01(\x06R\vrunningHash\x12#\n" +
 	"\rdigest_cursor\x18\v \x01(\fR\fdigestCursor\x12(\n" +
-	"\x10digest_end_index\x18\f \x01(\x04R\x0edigestEndIndex\"\xf5\x02\n" +
+	"\x10digest_end_index\x18\f \x01(\x04R\x0edigestEndIndex\x12;\n" +
+	"\vterm_starts\x18\r \x03(\v2\x1a.fedstore.v1.RaftTermStartR\n" +
+	"termStarts\"\xf5\x02\n" +
 	"\x12RaftSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +
@@ -2474,31 +2486,32 @@ var file_fedstore_v1_consensus_proto_depIdxs = []int32{
 	7,  // 19: fedstore.v1.RaftLogState.voter_sets:type_name -> fedstore.v1.RaftVoterSet
 	8,  // 20: fedstore.v1.RaftAppliedState.membership:type_name -> fedstore.v1.RaftMembership
 	15, // 21: fedstore.v1.RaftAppliedState.sessions:type_name -> fedstore.v1.RaftSession
-	0,  // 22: fedstore.v1.RaftSnapshotHeader.sender:type_name -> fedstore.v1.CoreBoot
-	16, // 23: fedstore.v1.RaftSnapshotHeader.state:type_name -> fedstore.v1.RaftAppliedState
-	16, // 24: fedstore.v1.RaftSnapshotHeader.base_state:type_name -> fedstore.v1.RaftAppliedState
-	17, // 25: fedstore.v1.RaftSnapshotChunk.header:type_name -> fedstore.v1.RaftSnapshotHeader
-	2,  // 26: fedstore.v1.RaftSnapshotChunk.entries:type_name -> fedstore.v1.RaftEntry
-	7,  // 27: fedstore.v1.RaftVoterSetReport.voter_set:type_name -> fedstore.v1.RaftVoterSet
-	28, // 28: fedstore.v1.RaftVoterSetReport.registry:type_name -> fedstore.v1.SiteRegistry
-	21, // 29: fedstore.v1.ReplicaMismatches.mismatches:type_name -> fedstore.v1.ReplicaMismatch
-	24, // 30: fedstore.v1.RaftHashResponse.hashes:type_name -> fedstore.v1.RaftHash
-	21, // 31: fedstore.v1.RaftHashResponse.mismatches:type_name -> fedstore.v1.ReplicaMismatch
-	12, // 32: fedstore.v1.Raft.SendEnvelopes:input_type -> fedstore.v1.RaftEnvelope
-	19, // 33: fedstore.v1.Raft.SendSnapshot:input_type -> fedstore.v1.RaftSnapshotChunk
-	17, // 34: fedstore.v1.Raft.GetSnapshotProgress:input_type -> fedstore.v1.RaftSnapshotHeader
-	23, // 35: fedstore.v1.Raft.GetHashes:input_type -> fedstore.v1.RaftHashRequest
-	20, // 36: fedstore.v1.Raft.ReportVoterSet:input_type -> fedstore.v1.RaftVoterSetReport
-	29, // 37: fedstore.v1.Raft.SendEnvelopes:output_type -> fedstore.v1.Empty
-	29, // 38: fedstore.v1.Raft.SendSnapshot:output_type -> fedstore.v1.Empty
-	18, // 39: fedstore.v1.Raft.GetSnapshotProgress:output_type -> fedstore.v1.RaftSnapshotProgress
-	25, // 40: fedstore.v1.Raft.GetHashes:output_type -> fedstore.v1.RaftHashResponse
-	29, // 41: fedstore.v1.Raft.ReportVoterSet:output_type -> fedstore.v1.Empty
-	37, // [37:42] is the sub-list for method output_type
-	32, // [32:37] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	13, // 22: fedstore.v1.RaftAppliedState.term_starts:type_name -> fedstore.v1.RaftTermStart
+	0,  // 23: fedstore.v1.RaftSnapshotHeader.sender:type_name -> fedstore.v1.CoreBoot
+	16, // 24: fedstore.v1.RaftSnapshotHeader.state:type_name -> fedstore.v1.RaftAppliedState
+	16, // 25: fedstore.v1.RaftSnapshotHeader.base_state:type_name -> fedstore.v1.RaftAppliedState
+	17, // 26: fedstore.v1.RaftSnapshotChunk.header:type_name -> fedstore.v1.RaftSnapshotHeader
+	2,  // 27: fedstore.v1.RaftSnapshotChunk.entries:type_name -> fedstore.v1.RaftEntry
+	7,  // 28: fedstore.v1.RaftVoterSetReport.voter_set:type_name -> fedstore.v1.RaftVoterSet
+	28, // 29: fedstore.v1.RaftVoterSetReport.registry:type_name -> fedstore.v1.SiteRegistry
+	21, // 30: fedstore.v1.ReplicaMismatches.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	24, // 31: fedstore.v1.RaftHashResponse.hashes:type_name -> fedstore.v1.RaftHash
+	21, // 32: fedstore.v1.RaftHashResponse.mismatches:type_name -> fedstore.v1.ReplicaMismatch
+	12, // 33: fedstore.v1.Raft.SendEnvelopes:input_type -> fedstore.v1.RaftEnvelope
+	19, // 34: fedstore.v1.Raft.SendSnapshot:input_type -> fedstore.v1.RaftSnapshotChunk
+	17, // 35: fedstore.v1.Raft.GetSnapshotProgress:input_type -> fedstore.v1.RaftSnapshotHeader
+	23, // 36: fedstore.v1.Raft.GetHashes:input_type -> fedstore.v1.RaftHashRequest
+	20, // 37: fedstore.v1.Raft.ReportVoterSet:input_type -> fedstore.v1.RaftVoterSetReport
+	29, // 38: fedstore.v1.Raft.SendEnvelopes:output_type -> fedstore.v1.Empty
+	29, // 39: fedstore.v1.Raft.SendSnapshot:output_type -> fedstore.v1.Empty
+	18, // 40: fedstore.v1.Raft.GetSnapshotProgress:output_type -> fedstore.v1.RaftSnapshotProgress
+	25, // 41: fedstore.v1.Raft.GetHashes:output_type -> fedstore.v1.RaftHashResponse
+	29, // 42: fedstore.v1.Raft.ReportVoterSet:output_type -> fedstore.v1.Empty
+	38, // [38:43] is the sub-list for method output_type
+	33, // [33:38] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_consensus_proto_init() }

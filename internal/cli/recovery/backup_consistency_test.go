@@ -17,7 +17,9 @@ import (
 
 func TestBackupWaitsForTheShardPositionsOfItsProjects(t *testing.T) {
 	log, shardID, ctx := newAccessLog(t), raftgroup.GetIndexID(0), t.Context()
-	copyState := func(tx kv.Writer, _ kv.LogEntry) ([]byte, error) { return nil, kv.ScanRange(log.state, nil, nil, tx.Set) }
+	copyState := func(tx kv.Writer, _ kv.LogEntry) ([]byte, error) {
+		return nil, kv.ScanRange(log.state, nil, nil, tx.Set)
+	}
 	ignoreEntry := func(kv.Writer, kv.LogEntry) ([]byte, error) { return nil, nil }
 	replica := consensustest.StartSingleNode(t, []kv.ApplyFunc{copyState, ignoreEntry, ignoreEntry})
 	proposeEntry := func(group raftgroup.ID) {

@@ -76,6 +76,7 @@ func (s stoppedCore) restoreMetadata(ctx context.Context, path string, options r
 	if err := cmp.Or(ctx.Err(), err, requireNoMajority(reports)); err != nil {
 		return nil, err
 	}
+	compareRunningHashes(ctx, reports, chosen)
 	s.includeRunningLogs(ctx, reports, chosen)
 	for {
 		r := &restoration{

@@ -33,7 +33,7 @@ type source struct {
 	states []*pb.RaftAppliedState
 	// confirmedNanos is the time up to which a majority has confirmed that the source has every entry, or 0.
 	confirmedNanos int64
-	// hasMismatch is set if the replica knows that replicas have diverged.
+	// hasMismatch is set if the replica knows that replicas have diverged, or if compareRunningHashes has found that.
 	hasMismatch bool
 	sendGroup   func(context.Context, raftgroup.ID, func(*pb.RaftSnapshotChunk) error) error
 	// logEnds is pb.RestoreSources.LogEnds of a runningReplica, and includesLog is set for each group whose state is

@@ -48,8 +48,9 @@ type survivorReport struct {
 	status  *pb.ReplicaStatus
 	replica *replica
 	sources []*source
-	// replicaReport is that of a running core's replica, or nil.
+	// replicaReport and raftClient are nil unless the node is a running core with a replica.
 	replicaReport *survivorReport
+	raftClient    pb.RaftClient
 }
 
 // replica is a surviving copy of the metadata, of any history.
@@ -205,7 +206,7 @@ func (s stoppedCore) askNode(ctx context.Context, target transport.Target) []*su
 		node.sources = slices.DeleteFunc(node.sources, func(remote *source) bool { return remote.kind == runningReplica })
 		return []*survivorReport{node}
 	}
-	node.replicaReport = state
+	node.replicaReport, node.raftClient = state, pb.NewRaftClient(connection)
 	return []*survivorReport{node, state}
 }
 

@@ -57,8 +57,9 @@ func (a *Applier) Apply(spaces Spaces, entries []*raftpb.Entry) (*pb.RaftApplied
 	previous := a.state
 	a.hashPoints = nil
 	a.state = &pb.RaftAppliedState{
-		Index: previous.GetIndex(), TimeNs: previous.GetTimeNs(), Membership: previous.GetMembership(),
-		Sessions: slices.Clone(previous.GetSessions()), HistorySecret: previous.GetHistorySecret(),
+		Index: previous.GetIndex(), Term: previous.GetTerm(), TermStarts: previous.GetTermStarts(), TimeNs: previous.GetTimeNs(),
+		Membership: previous.GetMembership(),
+		Sessions:   slices.Clone(previous.GetSessions()), HistorySecret: previous.GetHistorySecret(),
 		RequestExpiryIndex: previous.GetRequestExpiryIndex(), RequestExpiryNs: previous.GetRequestExpiryNs(),
 		FederationVersion: previous.GetFederationVersion(), RunningHash: previous.GetRunningHash(),
 		DigestCursor: previous.GetDigestCursor(), DigestEndIndex: previous.GetDigestEndIndex(),
@@ -70,6 +71,7 @@ func (a *Applier) Apply(spaces Spaces, entries []*raftpb.Entry) (*pb.RaftApplied
 		if entry.GetIndex() != a.state.GetIndex()+1 {
 			return nil, nil, fmt.Errorf("apply entry %d: the state is at index %d", entry.GetIndex(), a.state.GetIndex())
 		}
+		recordTermStart(a.state, entry)
 		a.state.Index, a.state.Term = entry.GetIndex(), entry.GetTerm()
 		var err error
 		if entry.GetType() == raftpb.EntryConfChangeV2 {

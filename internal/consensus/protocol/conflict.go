@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -56,9 +58,34 @@ func (g *group) checkAppend(p *peer, message *raftpb.Message) bool {
 	return false
 }
 
+// maxTermStartCount bounds pb.RaftAppliedState.TermStarts, which each applied batch writes, to about 400 bytes.
+const maxTermStartCount = 32
+
+// recordTermStart adds entry, which follows state, to the term starts if it is the first of its term.
+func recordTermStart(state *pb.RaftAppliedState, entry *raftpb.Entry) {
+	if starts := state.TermStarts; entry.GetTerm() != state.Term {
+		starts = slices.Clip(starts[max(0, len(starts)+1-maxTermStartCount):])
+		state.TermStarts = append(starts, &pb.RaftTermStart{Index: entry.GetIndex(), Term: entry.GetTerm()})
+	}
+}
+
+// contradictsState reports whether the log that has led to state cannot contain this replica's committed entries.
+func (l *raftLog) contradictsState(state *pb.RaftAppliedState) bool {
+	if l.contradictsCommitted(position{state.GetTerm(), state.GetIndex()}) {
+		return true
+	}
+	commonIndex := min(l.commit, state.GetIndex())
+	for _, start := range slices.Backward(state.GetTermStarts()) {
+		if start.Index <= commonIndex {
+			return l.contradictsCommitted(position{start.Term, commonIndex})
+		}
+	}
+	return false
+}
+
 // checkSnapshot is checkAppend for a snapshot.
 func (g *group) checkSnapshot(header *pb.RaftSnapshotHeader) bool {
-	if g.log.contradictsCommitted(position{header.GetState().GetTerm(), header.GetState().GetIndex()}) {
+	if g.log.contradictsState(header.GetState()) {
 		g.recordConflict(GetSiteID(header.GetSender().GetRaftId()))
 	}
 	return g.conflict == Conflict{}

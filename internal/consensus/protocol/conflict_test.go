@@ -98,3 +98,24 @@ func TestLearnerKeepsCommittedEntriesThatTheLeaderLacks(t *testing.T) {
 		return w
 	})
 }
+
+func TestSnapshotDoesNotReplaceCommittedEntriesThatTheLeaderLacks(t *testing.T) {
+	t.Parallel()
+	simulation.RunSeeds(t, 6, func(t *testing.T, seed uint64) *simulation.World {
+		w, appliedIndex := revertTwoVoters(t, 2*seed) // With an even seed, no term has two leaders.
+		w.AllowsForks = true
+		w.IsolateSites(6, 7)
+		w.StartSite(1)
+		w.StartSite(2)
+		w.RunUntil("a leader", 20*time.Second, func() bool { return hasLeader(w) })
+		for range 300 { // The leader compacts its log beyond the learners' last entry.
+			w.RunUntil("a commit", 10*time.Second, proposeCommand(w, 4, 0))
+		}
+		w.RunFor(10 * time.Second)
+		w.HealLinks()
+		w.RunFor(20 * time.Second)
+		require.Equal(t, appliedIndex, w.GetAppliedIndex(6, 0))
+		require.Equal(t, appliedIndex, w.GetStatus(6, 0).Conflict.Index)
+		return w
+	})
+}

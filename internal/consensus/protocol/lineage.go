@@ -67,7 +67,7 @@ func ChooseFirstIndex(knownIndex, random uint64) uint64 {
 func MakeRestoredState(backup *pb.RaftAppliedState, raftID, firstIndex uint64, now time.Time) *pb.RaftAppliedState {
 	state := proto.CloneOf(backup)
 	state.Index, state.Term = firstIndex, firstIndex>>lineageIndexShift<<lineageShift
-	state.TimeNs, state.Sessions = max(backup.GetTimeNs(), now.UnixNano()), nil
+	state.TimeNs, state.Sessions, state.TermStarts = max(backup.GetTimeNs(), now.UnixNano()), nil, nil
 	state.Membership = &pb.RaftMembership{VoterSet: &pb.RaftVoterSet{Index: state.GetIndex(), Term: state.GetTerm(), Voters: []uint64{raftID}}}
 	return state
 }

@@ -96,7 +96,7 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	runtime.AddWarnings(router.ListWarnings)
 	services := []node.Service{
 		replica.Run, runFederation, runCatalog, backups.Run, keyservice.New(runtime, replica, keyMonitor),
-		logwitness.NewSizeService(runtime), router.Run,
+		logwitness.NewSizeService(runtime), router.Run, newSiteIDWatcher(runtime, replica, site.GetId()),
 	}
 	services = append(services, auditLog.NewServices(runtime)...)
 	for _, newService := range []func(*node.Runtime, *consensus.Node) (node.Service, error){

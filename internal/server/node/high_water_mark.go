@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -25,14 +27,18 @@ const (
 // trackHighWaterMark remembers the last committed entries, and repeats them to the cores until ctx ends.
 func (r *Runtime) trackHighWaterMark(ctx context.Context, anyCore grpc.ClientConnInterface) {
 	defer timing.RepeatInBackground(pauseCheckInterval, func() { r.pauses.countPauses() })()
-	known := &pb.CommittedEntries{}
+	var known atomic.Pointer[pb.CommittedEntries]
+	known.Store(r.loadWitnessedEntries())
+	var saves sync.WaitGroup
+	defer saves.Wait()
+	saves.Go(func() { r.saveWitnessedEntries(ctx, known.Load) })
 	watchCore := func(core grpc.ClientConnInterface, timeout time.Duration, isOwnCore bool) error {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		pauseCount := r.pauses.countPauses()
-		reply, err := pb.NewLogWitnessClient(core).WatchLog(ctx, known)
+		reply, err := pb.NewLogWitnessClient(core).WatchLog(ctx, known.Load())
 		if err == nil {
-			known = reply
+			known.Store(reply)
 			r.raiseCommandIndexes(reply.CommandIndexes, isOwnCore)
 			r.recordCommandEntries(reply)
 			if isOwnCore {

@@ -42,6 +42,8 @@ type Runtime struct {
 	Metrics *prometheus.Registry
 	// GetMaintenanceTimes is set by the constructor of a store, for its reports.
 	GetMaintenanceTimes func() *pb.MaintenanceTimes
+	// LeaveHistory ends Serve with ErrHistoryAbandoned. Serve sets it before it constructs the role.
+	LeaveHistory func()
 	// IsDiskTrusted is set once `core recover` has ended a core's wait. It outlasts a restart within the process.
 	IsDiskTrusted atomic.Bool
 

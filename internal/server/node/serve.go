@@ -63,6 +63,7 @@ func (r *Runtime) Serve(ctx context.Context, construct Constructor) (result erro
 			result = ErrHistoryAbandoned
 		}
 	}()
+	r.LeaveHistory = func() { stop(ErrHistoryAbandoned) }
 	background.Go(func() { r.repairMirrors(ctx) })
 	background.Go(func() { r.watchHistory(ctx, stop) })
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/state/durability/usagestate"
 )
 
 // releaseRestore approves the release of the restore that began at restoreID.
@@ -44,4 +45,21 @@ func TestStripesOfAnEarlierHistoryStayUntilTheRelease(t *testing.T) {
 	for _, stripeID := range earlierIDs {
 		require.Nil(t, f.getStripe(stripeID), "stripe %d", stripeID)
 	}
+}
+
+func TestRestoreDropsPendingQuotaApprovals(t *testing.T) {
+	f := blobFixture{newRegionFixture(t, version.V5)}
+	approveQuota := func(site string) *pb.Quota {
+		f.requireApplied(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_SetQuota{SetQuota: &pb.SetQuotaCommand{
+			Request: &pb.SetQuotaRequest{Name: "site03", Quota: &pb.Quota{Kind: pb.QuotaKind_QUOTA_KIND_UNLIMITED}}, ActorSite: site,
+			Rule: &pb.ApprovalRule{EligibleSites: []string{"site02", "site03"}, RequiredCount: 2, LifetimeNs: int64(time.Hour)},
+		}}})
+		account, err := usagestate.GetAccount(f.state, "site03")
+		require.NoError(t, err)
+		return account.ApprovedQuota
+	}
+	require.Nil(t, approveQuota("site02"))
+	f.restoreState()
+	require.Nil(t, approveQuota("site03"))
+	require.NotNil(t, approveQuota("site02"))
 }

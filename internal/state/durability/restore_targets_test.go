@@ -42,7 +42,7 @@ func (f blobFixture) restoreWithTargets(backup kv.Reader, deletedIDs ...uint64) 
 }
 
 func TestRestoreFollowsSuccessiveCompactions(t *testing.T) {
-	for _, federationVersion := range []uint32{version.V2, version.V3} {
+	for _, federationVersion := range []uint32{version.V2, version.V3, version.V5} {
 		for _, formatVersion := range []int{1, 2} {
 			f := blobFixture{newRegionFixture(t, federationVersion)}
 			narrowed, erased, merged := newFile("a", 10), newFile("b", 20), newFile("c", 30)

@@ -31,7 +31,7 @@ func (t *Transaction) retireStripe(stripe *pb.Stripe) error {
 	if err != nil {
 		return err
 	}
-	if !isSuperseded && stripestate.CheckNotPreserved(t.Table, t.Header, stripe) == nil {
+	if !isSuperseded && stripestate.CheckNotPreserved(t.Table, t.Header, stripe, t.Entry.Index) == nil {
 		return t.deleteStripe(stripe)
 	}
 	mark := &pb.GarbageMark{SinceNs: t.Entry.TimeNanos}
@@ -111,7 +111,7 @@ func CheckReplacedDeletion(
 ) error {
 	header, headerErr := keyspace.GetHeader(reader)
 	source, err := stripestate.GetStripeWithoutHashes(reader, replaced.StripeId)
-	if err := cmp.Or(headerErr, err, stripestate.CheckNotPreserved(table, header, source)); err != nil {
+	if err := cmp.Or(headerErr, err, stripestate.CheckNotPreserved(table, header, source, switchIndex)); err != nil {
 		return err
 	}
 	for _, targetID := range replaced.TargetStripeIds {

@@ -7,8 +7,24 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 )
+
+// CancelReleaseForRestore keeps a released copy, as the lost entries may have. The caller then saves it. One that was
+// archived stays withheld from the collection's readers, and an undo archives it again at any later time.
+func (t *Transaction) CancelReleaseForRestore(durableCopy *pb.DurableCopy) error {
+	if t.Entry.Version < version.V5 {
+		return errors.Join(t.RestoreArchive(durableCopy), t.CancelRelease(durableCopy))
+	}
+	wasArchived := len(durableCopy.ReleasedArchiveRecord) > 0 && durableCopy.SweepIndex == 0
+	err := t.CancelRelease(durableCopy)
+	if wasArchived {
+		durableCopy.IsPinned, durableCopy.PinRestorableUntilNs = true, math.MaxInt64
+	}
+	return err
+}
 
 // KeepExpiringCopies keeps each saved copy that a sweep would release, until its owner releases it. The lost entries
 // may have given it a snapshot, a hold or a longer retention.

@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
+	"github.com/fedstore/fedstore/internal/state/durability/usagestate"
 )
 
 // PrepareRestore adapts the state of a backup taken at backupIndex to a new history that starts at
@@ -57,12 +58,15 @@ func PrepareRestore(tx kv.Writer, entry kv.LogEntry, backupIndex uint64) error {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(t.RestoreArchive(durableCopy), t.CancelRelease(durableCopy)); err != nil {
+		if err := t.CancelReleaseForRestore(durableCopy); err != nil {
 			return err
 		}
 		return t.SaveCopy(durableCopy)
 	})
 	if err != nil {
+		return err
+	}
+	if err := usagestate.DropApprovals(t.GetKeyspace()); err != nil {
 		return err
 	}
 	// The lost entries may have deleted or moved any fragment.

@@ -20,13 +20,14 @@ func CheckRestoreReleased(reader kv.Reader) error {
 	return err
 }
 
-// CheckNotPreserved returns errcode.Unavailable if stripe must stay until the last restore is released. That holds for
-// each stripe of an earlier history, which may still reference it. Before version.V5, it holds only for a recovered
-// target that may have the only copy of a file which followed the backup.
-func CheckNotPreserved(table *keyspace.SiteTable, header *pb.DurabilityHeader, stripe *pb.Stripe) error {
+// CheckNotPreserved returns errcode.Unavailable if stripe, which lost its last reference at logIndex, must stay until the
+// last restore is released. That holds for each stripe of an earlier history, which may still reference it, except those
+// that the restore itself found deleted. Before version.V5, it holds only for a recovered target that may have the only
+// copy of a file which followed the backup.
+func CheckNotPreserved(table *keyspace.SiteTable, header *pb.DurabilityHeader, stripe *pb.Stripe, logIndex uint64) error {
 	restores := header.GetRestores()
 	if last := GetLastRestore(restores); header.GetFormatVersion() >= keyspace.GetFormatVersion(version.V5) &&
-		stripe != nil && stripe.Id < last.GetLogIndex() && !last.IsReleased {
+		stripe != nil && stripe.Id < last.GetLogIndex() && !last.IsReleased && logIndex != last.LogIndex {
 		return errcode.New(errcode.Unavailable, "stripe %d stays, because the history before the last restore may need it; "+
 			"the sites' administrators must first run 'fedstore stripe approve-release %d'", stripe.Id, last.LogIndex)
 	}
