@@ -40,7 +40,8 @@ func (c *Client) inspectPath(
 
 // PlanProtect passes the files and symbolic links that a protect of target would save to visit, and counts them in
 // FileCount and TotalBytes: those of target that have no durable copy, and then those to which its links lead. For a
-// collection it scans them first, which updates the index. It saves nothing. Of options it uses only ReportFailure.
+// collection it scans them first, which updates the index. It saves nothing. It fails for a region that Protect would refuse,
+// and for the items of a project that Protect cannot save.
 func (c *Client) PlanProtect(ctx context.Context, target Target, options ProtectOptions, visit func(Entry) error) (result ProtectResult, _ error) {
 	if err := target.validateFields(); err != nil {
 		return result, err
@@ -51,7 +52,26 @@ func (c *Client) PlanProtect(ctx context.Context, target Target, options Protect
 	}
 	reportFailure := deduplicateFailures(options.ReportFailure)
 	failures, linkTargets := &failureSummary{report: reportFailure}, symlink.NeededPaths{}
-	if info.GetProject() == nil && len(info.GetCollections()) == 1 {
+	run, isForeign := &protectRun{client: c, target: target, options: options}, map[string]bool{}
+	run.failures.report = reportFailure
+	selectedName, _ := names.SplitProjectPath([]byte(target.Path))
+	for _, collection := range info.GetCollections() {
+		switch {
+		case info.GetProject() != nil && selectedName != "" && collection.GetName() != selectedName:
+		case info.GetProject() != nil && collection.GetOwner() != c.GetUser():
+			isForeign[collection.GetName()], err = true, run.checkForeignCollection(ctx, collection)
+		default:
+			err = c.checkPlannedRegion(ctx, collection, target, options.Region)
+		}
+		if err != nil {
+			return result, err
+		}
+	}
+	if info.GetProject() != nil {
+		if failures, err = &run.failures, run.checkOtherItems(ctx, false); err != nil {
+			return result, err
+		}
+	} else if len(info.GetCollections()) == 1 {
 		beginAttempt := func() { failures, linkTargets = &failureSummary{report: reportFailure}, symlink.NeededPaths{} }
 		request := &pb.InspectRequest{Path: []byte(target.Path), FollowsLinks: target.Path != ""}
 		err := c.inspectPath(ctx, info.Collections[0], request, beginAttempt, func(progress *pb.InspectProgress) {
@@ -71,7 +91,8 @@ func (c *Client) PlanProtect(ctx context.Context, target Target, options Protect
 	}
 	addUnsavedEntries := func(listed Target, isSelected func(Entry) bool) error {
 		for entry, err := range c.List(ctx, listed, ListOptions{Recursive: true, Linearizable: true}) {
-			if err == nil && isSelected(entry) && entry.Type != TypeDirectory && !entry.Durable && !entry.Withdrawn {
+			name, _, _ := strings.Cut(entry.Path, "/")
+			if err == nil && isSelected(entry) && !isForeign[name] && entry.Type != TypeDirectory && !entry.Durable && !entry.Withdrawn {
 				result.FileCount, result.TotalBytes = result.FileCount+1, result.TotalBytes+entry.Size
 				err = visit(entry)
 			}

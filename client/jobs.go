@@ -146,7 +146,9 @@ func (c *Client) StartJob(ctx context.Context, target Target, options JobOptions
 	if err == nil && options.UpdatedProject != "" {
 		_, err = c.GetProject(ctx, options.UpdatedProject)
 	}
-	wakeUp := &pb.WakeJobsRequest{}
+	wakeUp := &pb.WakeJobsRequest{PlannedProtect: &pb.JobOptions{
+		Name: target.Name, Path: []byte(target.Path), Region: options.Region, IntervalNs: int64(options.Interval),
+	}}
 	if err == nil && !request.IsForProject {
 		wakeUp.CallerRoot, err = c.getCallerRoot(collections[0])
 	}
@@ -296,7 +298,7 @@ func (c *Client) cancelJob(ctx context.Context, request *pb.CancelJobRequest) (*
 }
 
 // WaitForJob ends as Protect would have, and uses only the report functions of options. For a schedule it takes the run in
-// progress, or else the last one. The job goes on if the wait times out or is cancelled.
+// progress or overdue, or else the last one. The job goes on if the wait times out or is cancelled.
 func (c *Client) WaitForJob(ctx context.Context, jobID uint64, options ProtectOptions) (ProtectResult, error) {
 	parts, err := c.listJobParts(ctx, jobID)
 	if err != nil {
@@ -312,6 +314,9 @@ func (c *Client) WaitForJob(ctx context.Context, jobID uint64, options ProtectOp
 		job, progress := toJob(status), status.Job.CurrentRun.GetResult().GetProgress()
 		work := [3]uint64{progress.GetWorkCount(), progress.GetSentBytes(), progress.GetFileCount()}
 		switch {
+		case status.State == pb.JobState_JOB_STATE_OVERDUE && status.Job.CurrentRun == nil && runNumber == status.Job.LastRun.GetNumber():
+			runNumber++ // The last result is outdated, since another run is due.
+			continue
 		case status.Job.LastRun.GetNumber() >= runNumber && (status.Reason == "" || request.MinLogIndex != 0):
 			return c.reportJobResult(ctx, job, status.Job, options)
 		case status.Reason != "":
@@ -337,8 +342,7 @@ func (c *Client) WaitForJob(ctx context.Context, jobID uint64, options ProtectOp
 	}
 }
 
-// reportJobResult takes a job whose run has ended. It checks now what no agent saves: the withheld items of a project, and
-// the files of other owners.
+// reportJobResult takes a job whose run has ended. It repeats CheckProjectJob, of whose failures the job has at most the first.
 func (c *Client) reportJobResult(ctx context.Context, job Job, record *pb.Job, options ProtectOptions) (ProtectResult, error) {
 	options.Region, options.RetainUntil = job.Region, job.RetainUntil
 	run, result := &protectRun{client: c, target: job.Target, options: options}, record.GetLastRun().GetResult()
@@ -359,8 +363,8 @@ func (c *Client) reportJobResult(ctx context.Context, job Job, record *pb.Job, o
 	}
 	err = cmp.Or(err, c.positions.recordPositions(result.GetProgress().GetPositions()))
 	totals, ownCount := toProtectResult(result), failures.count
-	if err == nil && record.GetOptions().GetIsForProject() {
-		err = run.checkOtherItems(ctx, record.Options.ProjectItemVersion != nil)
+	if record.GetOptions().GetIsForProject() {
+		err = cmp.Or(err, run.checkOtherItems(ctx, record.Options.ProjectItemVersion != nil))
 	}
 	totals.FailedCount += failures.count - ownCount
 	return totals, failures.getError(err)

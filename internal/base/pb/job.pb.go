@@ -154,9 +154,11 @@ type WakeJobsRequest struct {
 	// As in PublishRequest.
 	CallerRoot *DirectoryIdentity `protobuf:"bytes,2,opt,name=caller_root,json=callerRoot,proto3" json:"caller_root,omitempty"`
 	// The index of the durability group that the listing must include.
-	MinLogIndex   uint64 `protobuf:"varint,3,opt,name=min_log_index,json=minLogIndex,proto3" json:"min_log_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinLogIndex uint64 `protobuf:"varint,3,opt,name=min_log_index,json=minLogIndex,proto3" json:"min_log_index,omitempty"`
+	// If set, the call fails for what would refuse this protect before its scan. It changes nothing.
+	PlannedProtect *JobOptions `protobuf:"bytes,4,opt,name=planned_protect,json=plannedProtect,proto3" json:"planned_protect,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WakeJobsRequest) Reset() {
@@ -208,6 +210,13 @@ func (x *WakeJobsRequest) GetMinLogIndex() uint64 {
 		return x.MinLogIndex
 	}
 	return 0
+}
+
+func (x *WakeJobsRequest) GetPlannedProtect() *JobOptions {
+	if x != nil {
+		return x.PlannedProtect
+	}
+	return nil
 }
 
 type JobKey struct {
@@ -1383,12 +1392,13 @@ var File_fedstore_v1_job_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_job_proto_rawDesc = "" +
 	"\n" +
-	"\x15fedstore/v1/job.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/agent.proto\x1a\x18fedstore/v1/common.proto\x1a\x1afedstore/v1/scanning.proto\"\x9b\x01\n" +
+	"\x15fedstore/v1/job.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/agent.proto\x1a\x18fedstore/v1/common.proto\x1a\x1afedstore/v1/scanning.proto\"\xdd\x01\n" +
 	"\x0fWakeJobsRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12?\n" +
 	"\vcaller_root\x18\x02 \x01(\v2\x1e.fedstore.v1.DirectoryIdentityR\n" +
 	"callerRoot\x12\"\n" +
-	"\rmin_log_index\x18\x03 \x01(\x04R\vminLogIndex\"D\n" +
+	"\rmin_log_index\x18\x03 \x01(\x04R\vminLogIndex\x12@\n" +
+	"\x0fplanned_protect\x18\x04 \x01(\v2\x17.fedstore.v1.JobOptionsR\x0eplannedProtect\"D\n" +
 	"\x06JobKey\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\x04R\x05jobId\"\xb5\x03\n" +
@@ -1556,41 +1566,42 @@ var file_fedstore_v1_job_proto_goTypes = []any{
 }
 var file_fedstore_v1_job_proto_depIdxs = []int32{
 	16, // 0: fedstore.v1.WakeJobsRequest.caller_root:type_name -> fedstore.v1.DirectoryIdentity
-	4,  // 1: fedstore.v1.Job.options:type_name -> fedstore.v1.JobOptions
-	17, // 2: fedstore.v1.Job.creator:type_name -> fedstore.v1.Subject
-	0,  // 3: fedstore.v1.Job.end:type_name -> fedstore.v1.JobEnd
-	6,  // 4: fedstore.v1.Job.current_run:type_name -> fedstore.v1.JobRun
-	6,  // 5: fedstore.v1.Job.last_run:type_name -> fedstore.v1.JobRun
-	7,  // 6: fedstore.v1.JobRun.result:type_name -> fedstore.v1.JobResult
-	18, // 7: fedstore.v1.JobResult.progress:type_name -> fedstore.v1.ProtectProgress
-	19, // 8: fedstore.v1.JobResult.error:type_name -> fedstore.v1.Failure
-	7,  // 9: fedstore.v1.JobReport.result:type_name -> fedstore.v1.JobResult
-	5,  // 10: fedstore.v1.JobAttempt.job:type_name -> fedstore.v1.Job
-	5,  // 11: fedstore.v1.JobStatus.job:type_name -> fedstore.v1.Job
-	1,  // 12: fedstore.v1.JobStatus.state:type_name -> fedstore.v1.JobState
-	5,  // 13: fedstore.v1.JobCommand.create_job:type_name -> fedstore.v1.Job
-	10, // 14: fedstore.v1.JobCommand.cancel_job:type_name -> fedstore.v1.CancelJobRequest
-	8,  // 15: fedstore.v1.JobCommand.report_job:type_name -> fedstore.v1.JobReport
-	14, // 16: fedstore.v1.JobCommand.end_exclusions:type_name -> fedstore.v1.EndExclusionsCommand
-	15, // 17: fedstore.v1.JobCommand.create_job_parts:type_name -> fedstore.v1.JobList
-	5,  // 18: fedstore.v1.JobList.jobs:type_name -> fedstore.v1.Job
-	4,  // 19: fedstore.v1.Jobs.CreateJob:input_type -> fedstore.v1.JobOptions
-	10, // 20: fedstore.v1.Jobs.CancelJob:input_type -> fedstore.v1.CancelJobRequest
-	11, // 21: fedstore.v1.Jobs.ListJobs:input_type -> fedstore.v1.ListJobsRequest
-	3,  // 22: fedstore.v1.Jobs.BeginJobAttempt:input_type -> fedstore.v1.JobKey
-	8,  // 23: fedstore.v1.Jobs.ReportJob:input_type -> fedstore.v1.JobReport
-	2,  // 24: fedstore.v1.JobRunner.WakeJobs:input_type -> fedstore.v1.WakeJobsRequest
-	12, // 25: fedstore.v1.Jobs.CreateJob:output_type -> fedstore.v1.JobStatus
-	12, // 26: fedstore.v1.Jobs.CancelJob:output_type -> fedstore.v1.JobStatus
-	12, // 27: fedstore.v1.Jobs.ListJobs:output_type -> fedstore.v1.JobStatus
-	9,  // 28: fedstore.v1.Jobs.BeginJobAttempt:output_type -> fedstore.v1.JobAttempt
-	12, // 29: fedstore.v1.Jobs.ReportJob:output_type -> fedstore.v1.JobStatus
-	20, // 30: fedstore.v1.JobRunner.WakeJobs:output_type -> fedstore.v1.Empty
-	25, // [25:31] is the sub-list for method output_type
-	19, // [19:25] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	4,  // 1: fedstore.v1.WakeJobsRequest.planned_protect:type_name -> fedstore.v1.JobOptions
+	4,  // 2: fedstore.v1.Job.options:type_name -> fedstore.v1.JobOptions
+	17, // 3: fedstore.v1.Job.creator:type_name -> fedstore.v1.Subject
+	0,  // 4: fedstore.v1.Job.end:type_name -> fedstore.v1.JobEnd
+	6,  // 5: fedstore.v1.Job.current_run:type_name -> fedstore.v1.JobRun
+	6,  // 6: fedstore.v1.Job.last_run:type_name -> fedstore.v1.JobRun
+	7,  // 7: fedstore.v1.JobRun.result:type_name -> fedstore.v1.JobResult
+	18, // 8: fedstore.v1.JobResult.progress:type_name -> fedstore.v1.ProtectProgress
+	19, // 9: fedstore.v1.JobResult.error:type_name -> fedstore.v1.Failure
+	7,  // 10: fedstore.v1.JobReport.result:type_name -> fedstore.v1.JobResult
+	5,  // 11: fedstore.v1.JobAttempt.job:type_name -> fedstore.v1.Job
+	5,  // 12: fedstore.v1.JobStatus.job:type_name -> fedstore.v1.Job
+	1,  // 13: fedstore.v1.JobStatus.state:type_name -> fedstore.v1.JobState
+	5,  // 14: fedstore.v1.JobCommand.create_job:type_name -> fedstore.v1.Job
+	10, // 15: fedstore.v1.JobCommand.cancel_job:type_name -> fedstore.v1.CancelJobRequest
+	8,  // 16: fedstore.v1.JobCommand.report_job:type_name -> fedstore.v1.JobReport
+	14, // 17: fedstore.v1.JobCommand.end_exclusions:type_name -> fedstore.v1.EndExclusionsCommand
+	15, // 18: fedstore.v1.JobCommand.create_job_parts:type_name -> fedstore.v1.JobList
+	5,  // 19: fedstore.v1.JobList.jobs:type_name -> fedstore.v1.Job
+	4,  // 20: fedstore.v1.Jobs.CreateJob:input_type -> fedstore.v1.JobOptions
+	10, // 21: fedstore.v1.Jobs.CancelJob:input_type -> fedstore.v1.CancelJobRequest
+	11, // 22: fedstore.v1.Jobs.ListJobs:input_type -> fedstore.v1.ListJobsRequest
+	3,  // 23: fedstore.v1.Jobs.BeginJobAttempt:input_type -> fedstore.v1.JobKey
+	8,  // 24: fedstore.v1.Jobs.ReportJob:input_type -> fedstore.v1.JobReport
+	2,  // 25: fedstore.v1.JobRunner.WakeJobs:input_type -> fedstore.v1.WakeJobsRequest
+	12, // 26: fedstore.v1.Jobs.CreateJob:output_type -> fedstore.v1.JobStatus
+	12, // 27: fedstore.v1.Jobs.CancelJob:output_type -> fedstore.v1.JobStatus
+	12, // 28: fedstore.v1.Jobs.ListJobs:output_type -> fedstore.v1.JobStatus
+	9,  // 29: fedstore.v1.Jobs.BeginJobAttempt:output_type -> fedstore.v1.JobAttempt
+	12, // 30: fedstore.v1.Jobs.ReportJob:output_type -> fedstore.v1.JobStatus
+	20, // 31: fedstore.v1.JobRunner.WakeJobs:output_type -> fedstore.v1.Empty
+	26, // [26:32] is the sub-list for method output_type
+	20, // [20:26] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_job_proto_init() }

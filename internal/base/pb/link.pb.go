@@ -82,7 +82,9 @@ type LinkTarget struct {
 	// Another absolute name of the root, through which text returns after it has left the collection.
 	RootAlias []byte `protobuf:"bytes,4,opt,name=root_alias,json=rootAlias,proto3" json:"root_alias,omitempty"`
 	// A core derived text from the chain that an agent of federation version 3 resolved. An exact target replaces it.
-	IsInferred    bool `protobuf:"varint,5,opt,name=is_inferred,json=isInferred,proto3" json:"is_inferred,omitempty"`
+	IsInferred bool `protobuf:"varint,5,opt,name=is_inferred,json=isInferred,proto3" json:"is_inferred,omitempty"`
+	// If set, root_alias is another name of this path within the collection, and not of the root.
+	AliasedPath   []byte `protobuf:"bytes,6,opt,name=aliased_path,json=aliasedPath,proto3" json:"aliased_path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,11 +154,18 @@ func (x *LinkTarget) GetIsInferred() bool {
 	return false
 }
 
+func (x *LinkTarget) GetAliasedPath() []byte {
+	if x != nil {
+		return x.AliasedPath
+	}
+	return nil
+}
+
 var File_fedstore_v1_link_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x16fedstore/v1/link.proto\x12\vfedstore.v1\"\xa5\x01\n" +
+	"\x16fedstore/v1/link.proto\x12\vfedstore.v1\x1a\x19fedstore/v1/options.proto\"\xce\x01\n" +
 	"\n" +
 	"LinkTarget\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12/\n" +
@@ -165,7 +174,8 @@ const file_fedstore_v1_link_proto_rawDesc = "" +
 	"\n" +
 	"root_alias\x18\x04 \x01(\fR\trootAlias\x12\x1f\n" +
 	"\vis_inferred\x18\x05 \x01(\bR\n" +
-	"isInferred*k\n" +
+	"isInferred\x12'\n" +
+	"\faliased_path\x18\x06 \x01(\fB\x04\x88\xb5\x18\x05R\valiasedPath*k\n" +
 	"\x0eLinkTargetKind\x12\x1d\n" +
 	"\x19LINK_TARGET_KIND_RELATIVE\x10\x00\x12\x1b\n" +
 	"\x17LINK_TARGET_KIND_ROOTED\x10\x01\x12\x1d\n" +
@@ -203,6 +213,7 @@ func file_fedstore_v1_link_proto_init() {
 	if File_fedstore_v1_link_proto != nil {
 		return
 	}
+	file_fedstore_v1_options_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -110,10 +110,11 @@ type resolution struct {
 	tree           Tree
 	root, linkPath string
 	// current is absolute, and contains no link.
-	current     string
-	isAtFile    bool
-	hopCount    int
-	rootAliases []string
+	current  string
+	isAtFile bool
+	hopCount int
+	// aliasedPaths has, by absolute name outside the collection, the path to which it leads.
+	aliasedPaths map[string]string
 }
 
 // expandTarget prepends the components of a link in the directory r.current.
@@ -128,7 +129,10 @@ func (r *resolution) expandTarget(target *pb.LinkTarget) error {
 	r.hopCount++
 	r.Remaining = append(strings.Split(string(target.Text), "/"), r.Remaining...)
 	if len(target.RootAlias) > 0 {
-		r.rootAliases = append(r.rootAliases, string(target.RootAlias))
+		if r.aliasedPaths == nil {
+			r.aliasedPaths = map[string]string{}
+		}
+		r.aliasedPaths[string(target.RootAlias)] = string(target.AliasedPath)
 	}
 	return nil
 }
@@ -164,7 +168,7 @@ func (r *resolution) resolveComponent() error {
 }
 
 func (r *resolution) followLink(linkPath string, target *pb.LinkTarget) error {
-	if r.hopCount == MaxHopCount {
+	if r.hopCount >= MaxHopCount {
 		return ErrLoop
 	}
 	if linkPath != r.linkPath && !slices.Contains(r.Links, linkPath) {
@@ -181,13 +185,21 @@ func (r *resolution) followLink(linkPath string, target *pb.LinkTarget) error {
 
 // skipRootAlias continues a chain that has left the collection at outsidePath, if it returns through an alias.
 func (r *resolution) skipRootAlias(outsidePath string) error {
-	for !slices.Contains(r.rootAliases, outsidePath) {
+	aliasedPath, isAlias := r.aliasedPaths[outsidePath]
+	for ; !isAlias; aliasedPath, isAlias = r.aliasedPaths[outsidePath] {
 		if len(r.Remaining) == 0 {
 			return ErrExternal
 		}
 		outsidePath, r.Remaining = outsidePath+"/"+r.Remaining[0], r.Remaining[1:]
 	}
-	r.current = r.root
+	if r.current = r.root; aliasedPath == "" {
+		return nil
+	}
+	// The aliased path may have become a link that leads through the alias again.
+	if r.hopCount++; r.hopCount > MaxHopCount {
+		return ErrLoop
+	}
+	r.Remaining = append(strings.Split(aliasedPath, "/"), r.Remaining...)
 	return nil
 }
 

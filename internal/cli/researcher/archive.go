@@ -102,9 +102,10 @@ func formatArchiveResult(result client.ArchiveResult, options client.ArchiveOpti
 }
 
 // printProtectPlan is protect --dry-run.
-func (c commands) printProtectPlan(ctx context.Context, user *client.Client, target client.Target) error {
+func (c commands) printProtectPlan(ctx context.Context, user *client.Client, target client.Target, options client.ProtectOptions) error {
+	options.ReportFailure = c.printFailure
 	output := bufio.NewWriter(c.Stdout)
-	result, err := user.PlanProtect(ctx, target, client.ProtectOptions{ReportFailure: c.printFailure}, func(entry client.Entry) (err error) {
+	result, err := user.PlanProtect(ctx, target, options, func(entry client.Entry) (err error) {
 		if !c.JSON {
 			_, err = output.WriteString(formatPath(entry) + "\n")
 		}

@@ -26,7 +26,7 @@ func (c commands) newProtectCommand() *cobra.Command {
 				return c.runJobFlags(ctx, user, target, job, options)
 			}
 			if isDryRun {
-				return c.printProtectPlan(ctx, user, target)
+				return c.printProtectPlan(ctx, user, target, options)
 			}
 			return c.watchProtect(options, watchedJob{}, func(options client.ProtectOptions) (client.ProtectResult, error) {
 				return user.Protect(ctx, target, options)

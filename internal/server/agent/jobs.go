@@ -27,5 +27,13 @@ func (s jobRunnerServer) WakeJobs(ctx context.Context, request *pb.WakeJobsReque
 		return nil, errcode.New(errcode.NotFound, "agent %q does not publish collection %d", s.runtime.Principal.GetAddress(), request.CollectionId)
 	}
 	s.runner.WakeUp(request.MinLogIndex)
-	return &pb.Empty{}, s.registry.CheckCallerRoot(string(collection.Root), request.CallerRoot)
+	if err := s.registry.CheckCallerRoot(string(collection.Root), request.CallerRoot); err != nil {
+		return nil, err
+	}
+	planned := request.PlannedProtect
+	// The core refuses a manager's job that has a region, or is for a project.
+	if planned == nil || manager != nil && (planned.Name != collection.Name || planned.Region != "") {
+		return &pb.Empty{}, nil
+	}
+	return &pb.Empty{}, s.jobs.CheckPlannedProtect(ctx, planned)
 }

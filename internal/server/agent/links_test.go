@@ -122,6 +122,23 @@ func TestLinkReturnsThroughAnAliasOfTheRoot(t *testing.T) {
 	}
 }
 
+func TestLinkReturnsThroughAnyAliasOfAPath(t *testing.T) {
+	parent, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, err)
+	f := &fixture{t: t, root: filepath.Join(parent, "published/data")}
+	f.writeFile("raw/table", nil)
+	f.createLink("../raw", "data/raw")
+	f.createLink("../../home/lab", f.root)
+	f.createLink("../../home/table", "lab/raw/table")
+	runtime := transporttest.NewFederation(t, site).NewServer(agentPrincipal).Runtime
+	runtime.Config.PublishRoots = []string{filepath.Dir(f.root)}
+	indexes := indexer.NewService(collections.NewRegistry(runtime, nil))
+	for _, text := range []string{parent + "/published/raw/table", parent + "/home/lab/raw/table", parent + "/home/table", "../../home/lab/raw/table"} {
+		link := linktree.ResolveTexts(indexes.NewLinkTranslator(f.root), "link", map[string][]byte{"link": []byte(text)})
+		require.Equal(t, []string{"raw/table"}, link.ListTargets(), text)
+	}
+}
+
 func TestUnscannedChainResolvesAsIndexed(t *testing.T) {
 	f := newFixture(t)
 	f.activateVersion()

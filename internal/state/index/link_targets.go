@@ -80,7 +80,7 @@ func isLink(value []byte) bool {
 func ValidateLinkTargets(targets []*pb.LinkTarget) error {
 	for _, target := range targets {
 		_, isKnown := pb.LinkTargetKind_name[int32(target.GetKind())]
-		size := len(target.GetText()) + len(target.GetRootAlias())
+		size := len(target.GetText()) + len(target.GetRootAlias()) + len(target.GetAliasedPath())
 		if !isKnown || len(target.GetHash()) != hashSize || size > 4*names.MaxPathSize || bytes.IndexByte(target.Text, 0) >= 0 {
 			return errcode.New(errcode.Invalid, "link target %.80q of kind %d, hash %.32x and %d bytes is malformed",
 				target.GetText(), target.GetKind(), target.GetHash(), size)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/symlink"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 )
@@ -17,20 +18,29 @@ import (
 // aliasLookupTimeout bounds the wait for a file system outside the collection, which may be hung.
 const aliasLookupTimeout = 5 * time.Second
 
-// overdueAliasLookupCount is the number of lookups that are still blocked after aliasLookupTimeout. No other starts
-// meanwhile, since each could block a thread.
-var overdueAliasLookupCount atomic.Int64
+// overdueAliasLookupCounts are the numbers of lookups within and outside the publish roots that are still blocked after
+// aliasLookupTimeout. No other of that kind starts meanwhile, since each could block a thread.
+var overdueAliasLookupCounts struct{ within, outside atomic.Int64 }
 
 // LinkTranslator makes the text of a link independent of the agent's machine. Outside the collection it looks only for
-// other names of the root.
+// other names of its paths.
 type LinkTranslator struct {
 	// Root is absolute and contains no link.
 	Root         string
 	publishRoots []string
+	// setsAliasedPath is set from federation version 5.
+	setsAliasedPath bool
 }
 
 func (x *Service) NewLinkTranslator(root string) LinkTranslator {
-	return LinkTranslator{root, x.runtime.Config.PublishRoots}
+	isVersion5 := version.Decode(x.runtime.Trust.GetRegistry().GetFederationVersion()) >= version.V5
+	return LinkTranslator{root, x.runtime.Config.PublishRoots, isVersion5}
+}
+
+// pathAlias says that the first componentCount components of a text outside the collection lead to path within it.
+type pathAlias struct {
+	componentCount int
+	path           string
 }
 
 // TranslateText returns nil if text is nil, or if it leads to a file system that does not answer.
@@ -61,17 +71,22 @@ func (t LinkTranslator) TranslateText(linkPath string, text []byte) *pb.LinkTarg
 		if hasOverlappingPath([]string{t.Root}, current) {
 			continue
 		}
-		count, isKnown := t.findRootAlias(current, components)
+		alias, isKnown := t.findAlias(current, components)
 		switch {
 		case !isKnown:
 			return nil
-		case count < 0:
+		case alias == nil:
 			return target
 		case target.Kind != pb.LinkTargetKind_LINK_TARGET_KIND_EXTERNAL:
-			target.RootAlias = []byte(strings.Join(append([]string{current}, components[:count]...), "/"))
+			if alias.path == "" || t.setsAliasedPath {
+				target.RootAlias = []byte(strings.Join(append([]string{current}, components[:alias.componentCount]...), "/"))
+				target.AliasedPath = []byte(alias.path)
+			}
 			return target
 		}
-		current, components = t.Root, components[count:]
+		if current, components = t.Root, components[alias.componentCount:]; alias.path != "" {
+			components = append(strings.Split(alias.path, "/"), components...)
+		}
 	}
 }
 
@@ -88,48 +103,47 @@ func (t LinkTranslator) expandAbsoluteText(text string) (string, []string) {
 	return "/", strings.Split(text, "/")
 }
 
-// findRootAlias is countAliasComponents with a timeout.
-func (t LinkTranslator) findRootAlias(path string, components []string) (count int, isKnown bool) {
-	if overdueAliasLookupCount.Load() > 0 {
-		return 0, false
+// findAlias returns nil if components do not lead from path into the collection. A hung file system outside the publish
+// roots does not make the result unknown, so that it affects no other link.
+func (t LinkTranslator) findAlias(path string, components []string) (_ *pathAlias, isKnown bool) {
+	overdueCount, isWithin := &overdueAliasLookupCounts.outside, false
+	// A publish root that is reached through a link can hold the root without being a prefix of it.
+	if hasOverlappingPath(t.publishRoots, filepath.Join(path, filepath.Join(components...))) || !hasOverlappingPath(t.publishRoots, t.Root) {
+		overdueCount, isWithin = &overdueAliasLookupCounts.within, true
 	}
-	counts := make(chan int, 1)
-	go func() { counts <- t.countAliasComponents(path, components) }()
+	if overdueCount.Load() > 0 {
+		return nil, !isWithin
+	}
+	aliases := make(chan *pathAlias, 1)
+	go func() { aliases <- t.resolveAlias(path, components) }()
 	select {
-	case count := <-counts:
-		return count, true
+	case alias := <-aliases:
+		return alias, true
 	case <-time.After(aliasLookupTimeout):
-		overdueAliasLookupCount.Add(1)
+		overdueCount.Add(1)
 		go func() {
-			<-counts
-			overdueAliasLookupCount.Add(-1)
+			<-aliases
+			overdueCount.Add(-1)
 		}()
-		return 0, false
+		return nil, !isWithin
 	}
 }
 
-// countAliasComponents returns how many of components lead from path to the root, or -1.
-func (t LinkTranslator) countAliasComponents(path string, components []string) int {
-	publishRoots := slices.Clone(t.publishRoots)
-	for _, publishRoot := range t.publishRoots {
-		// Only a publish root that is reached through a link can hold the root without being a prefix of it.
-		if hasOverlappingPath(publishRoots, t.Root) {
-			break
-		}
-		if resolved, err := filepath.EvalSymlinks(publishRoot); err == nil {
-			publishRoots = append(publishRoots, resolved)
-		}
-	}
-	for count := 0; hasOverlappingPath(publishRoots, filepath.Clean(path)); count++ {
+// resolveAlias returns the shortest prefix of components whose real path is within the root, or nil.
+func (t LinkTranslator) resolveAlias(path string, components []string) *pathAlias {
+	for count := 0; ; count++ {
 		resolved, err := filepath.EvalSymlinks(path)
-		if resolved == t.Root {
-			return count
-		} else if err != nil || count == len(components) {
-			break
+		if err != nil {
+			return nil
 		}
-		path += "/" + components[count]
+		if relativePath, isWithin := dataset.GetRelativePath(t.Root, resolved); isWithin {
+			return &pathAlias{count, relativePath}
+		}
+		if count == len(components) {
+			return nil
+		}
+		path = resolved + "/" + components[count]
 	}
-	return -1
 }
 
 // hasOverlappingPath reports whether path is at, above or beneath one of directories.

@@ -12,12 +12,15 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/commandorder"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/retry"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/network/profile"
 	"github.com/fedstore/fedstore/internal/server/agent/protect"
 	"github.com/fedstore/fedstore/internal/server/agent/protectjob"
 )
@@ -126,6 +129,9 @@ func (r *Runner) runAttempt(ctx context.Context, attempt *pb.JobAttempt, lock *j
 	if err == nil && job.Options.ProjectItemVersion != nil {
 		err = r.checkProjectVersion(ctx, job.Options)
 	}
+	if err == nil && job.Options.IsForProject {
+		err = r.checkOtherItems(ctx, job)
+	}
 	// The project gets no version that the run has failed to save.
 	if err == nil && job.Options.UpdatedProject != "" && result.getResult(nil).FailureCount == 0 {
 		err = r.updateProject(ctx, job, result)
@@ -160,6 +166,13 @@ func (r *Runner) checkProjectVersion(ctx context.Context, options *pb.JobOptions
 			"saved whole: run protect again", options.Name, options.GetProjectItemVersion(), current)
 	}
 	return err
+}
+
+// checkOtherItems fails the job of a project as its protect would, for the items that no part of the job saves.
+func (r *Runner) checkOtherItems(ctx context.Context, job *pb.Job) error {
+	return client.CheckProjectJob(ctx, &profile.Profile{
+		Principal: principal.FromSubject(job.Creator), Trust: r.runtime.Trust, Core: r.runtime.Core,
+	}, job.Options)
 }
 
 // updateProject is `project update` for the collections of the job's creator.

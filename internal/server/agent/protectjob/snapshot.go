@@ -78,7 +78,7 @@ func (j *protectJob) saveSnapshot(ctx context.Context, target *protectTarget, po
 	}
 	err = target.links.FinishRules(ctx, err)
 	if err == nil && w.isTargetAbsent && !j.service.indexer.GetUpdater(target.Collection.Name).NewArchiveCheck(ctx, target.Collection.Id)(string(target.Path)) {
-		return errcode.New(errcode.NotFound, "%w; the new snapshot records its removal", w.newAbsenceError())
+		return errcode.New(errcode.NotFound, "%w; the new snapshot records its removal", newAbsenceError(w.request.Name, w.target.Path))
 	}
 	return err
 }
@@ -106,10 +106,6 @@ func (w *snapshotWriter) runStage(ctx context.Context, attempt int) error {
 			releaseLock()
 		}
 	})
-}
-
-func (w *snapshotWriter) newAbsenceError() error {
-	return errcode.New(errcode.NotFound, "%q does not exist, or is excluded", w.request.Name+":"+string(w.target.Path))
 }
 
 func isSuperseded(err error) bool {
@@ -329,7 +325,7 @@ func (w *snapshotWriter) stageScan(ctx context.Context, request *pb.StageScanReq
 		return visit(progress)
 	})
 	if err == nil && isTarget && pathCount == 0 && request.Candidates == nil && len(w.target.Path) > 0 {
-		return w.newAbsenceError()
+		return newAbsenceError(w.request.Name, w.target.Path)
 	}
 	return err
 }

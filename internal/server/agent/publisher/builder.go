@@ -37,7 +37,7 @@ func (b *Builder) AddFile(file *pb.FileVersion) {
 func (b *Builder) AddLinkTarget(target *pb.LinkTarget) {
 	if target != nil {
 		b.linkTargets = append(b.linkTargets, target)
-		b.size += len(target.Text) + len(target.RootAlias) + changeOverhead
+		b.size += len(target.Text) + len(target.RootAlias) + len(target.AliasedPath) + changeOverhead
 	}
 }
 

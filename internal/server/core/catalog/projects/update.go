@@ -14,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/linktargets"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
+	"github.com/fedstore/fedstore/internal/state/durability/jobstate"
 	"github.com/fedstore/fedstore/internal/state/index"
 )
 
@@ -150,7 +151,17 @@ func (s *itemSource) stageUpdate(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// A schedule's update takes no version from a path that its run has left out.
+	var exclusions *jobstate.Exclusions
+	if s.message.JobId != 0 && s.message.JobCollectionId == s.collection.Id {
+		if exclusions, err = jobstate.LoadExclusions(s.Replica.GetReader(raftgroup.Durability), s.collection.Id); err != nil {
+			return err
+		}
+	}
 	getPolicy := func(path []byte) mergePolicy {
+		if exclusions.ExcludesSubtree(path) {
+			return policyKeep
+		}
 		kind, _, _ := s.pathRules.GetRule(path)
 		if kind == pb.PathRuleKind_PATH_RULE_KIND_MIRRORED {
 			return policyMirror

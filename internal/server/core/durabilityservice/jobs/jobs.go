@@ -119,8 +119,18 @@ func (s *service) newJob(user principal.Principal, options *pb.JobOptions, colle
 		return nil, errcode.New(errcode.Denied, "only the owner of collection %q sets a region or a retention, "+
 			"or protects or updates its files in a project", collection.Name)
 	}
-	if err := validateOptions(options, collection); err != nil || !job.IsByManager {
-		return job, err
+	if err := validateOptions(options, collection); err != nil {
+		return nil, err
+	}
+	if options.UpdatedProject != "" {
+		granted, err := sharing.GetAccess(s.replica.GetReader(raftgroup.Access), user.GetAddress(), options.UpdatedProject)
+		if err != nil {
+			return nil, err
+		}
+		return job, cmp.Or(granted.RequireProject(sharing.RoleManager), sharing.CheckUnfrozen(granted.Project))
+	}
+	if !job.IsByManager {
+		return job, nil
 	}
 	job.AccessIndex = s.replica.GetAppliedIndex(raftgroup.Access)
 	return job, s.callers.RecordChange(user.GetAddress(), "request-protect", collection, [][]byte{options.Path})
