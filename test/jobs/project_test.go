@@ -56,7 +56,8 @@ func TestOneJobProtectsEveryCollectionOfAProject(t *testing.T) {
 		jobID = f.startJob("study:", "--detach")
 		require.Contains(f.t, string(f.runCommand(3, "job", "wait", jobID).Stderr), "foreign/file")
 		f.runAsManager(3, "job", "wait", f.startManagerJob("study:", "--detach", "--retain-until", "+1d"))
-		f.runCommand(0, "job", "wait", jobID)
+		f.runCommand(3, "job", "wait", jobID) // The job has failed, although the file has been saved since.
+		f.runCommand(0, "job", "wait", f.startJob("study:", "--detach"))
 	})
 }
 

@@ -791,6 +791,8 @@ type CommitStripeRequest struct {
 	PrecedingStripeIds []uint64 `protobuf:"varint,310,rep,packed,name=preceding_stripe_ids,json=precedingStripeIds,proto3" json:"preceding_stripe_ids,omitempty"`
 	// The paths of the items that were read without a lease.
 	UnstablePaths [][]byte `protobuf:"bytes,320,rep,name=unstable_paths,json=unstablePaths,proto3" json:"unstable_paths,omitempty"`
+	// pack.SumItems of the items from before the writer verified their records. The core refuses items that have another.
+	ItemsChecksum *uint64 `protobuf:"fixed64,540,opt,name=items_checksum,json=itemsChecksum,proto3,oneof" json:"items_checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -886,6 +888,13 @@ func (x *CommitStripeRequest) GetUnstablePaths() [][]byte {
 		return x.UnstablePaths
 	}
 	return nil
+}
+
+func (x *CommitStripeRequest) GetItemsChecksum() uint64 {
+	if x != nil && x.ItemsChecksum != nil {
+		return *x.ItemsChecksum
+	}
+	return 0
 }
 
 type CommitStripeResponse struct {
@@ -2437,7 +2446,7 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\rgroup_indexes\x18\x04 \x03(\rR\fgroupIndexes\x12\x1f\n" +
 	"\vavoid_sites\x18\x05 \x03(\tR\n" +
 	"avoidSites\x12\x1a\n" +
-	"\boptional\x18\x06 \x01(\bR\boptional\"\xab\x03\n" +
+	"\boptional\x18\x06 \x01(\bR\boptional\"\xeb\x03\n" +
 	"\x13CommitStripeRequest\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1b\n" +
@@ -2448,7 +2457,9 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x10acknowledgements\x18\x06 \x03(\v2!.fedstore.v1.GroupAcknowledgementR\x10acknowledgements\x125\n" +
 	"\apurpose\x18F \x01(\x0e2\x1b.fedstore.v1.SessionPurposeR\apurpose\x121\n" +
 	"\x14preceding_stripe_ids\x18\xb6\x02 \x03(\x04R\x12precedingStripeIds\x12&\n" +
-	"\x0eunstable_paths\x18\xc0\x02 \x03(\fR\runstablePaths\"\xb8\x01\n" +
+	"\x0eunstable_paths\x18\xc0\x02 \x03(\fR\runstablePaths\x12+\n" +
+	"\x0eitems_checksum\x18\x9c\x04 \x01(\x06H\x00R\ritemsChecksum\x88\x01\x01B\x11\n" +
+	"\x0f_items_checksum\"\xb8\x01\n" +
 	"\x14CommitStripeResponse\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12.\n" +
 	"\x13stale_group_indexes\x18\x02 \x03(\rR\x11staleGroupIndexes\x121\n" +
@@ -2764,6 +2775,7 @@ func file_fedstore_v1_durability_proto_init() {
 	file_fedstore_v1_manifest_proto_init()
 	file_fedstore_v1_region_proto_init()
 	file_fedstore_v1_snapshot_proto_init()
+	file_fedstore_v1_durability_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

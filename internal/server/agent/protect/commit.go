@@ -30,12 +30,15 @@ func (p *jobPipeline) uploadAndCommit(ctx context.Context, reserved *reservedStr
 	if plan.signals != nil {
 		plan.signals.sealed.fire()
 	}
-	var items []*pb.PackItem
+	// A change of an item before this fails the verification of its record, and a later one the checksum.
+	items := payload.getItems()
+	itemsChecksum := pack.SumItems(items)
 	commit := func(request *pb.CommitStripeRequest) (*pb.CommitStripeResponse, error) {
 		var err error
 		if request.PackCapsule, err = getVerifiedPackCapsule(payload.sealer, stripeID, payload.seed); err != nil {
 			return nil, err
 		}
+		request.ItemsChecksum = &itemsChecksum
 		response, err := p.commitItems(ctx, request, plan, payload)
 		items = request.Items
 		return response, err
@@ -73,6 +76,9 @@ func (p *jobPipeline) commitItems(
 		}
 		if err := verifyLabelSalts(request.Items, payload.seed); err != nil {
 			return nil, err
+		}
+		if !pack.HasIntactItems(request) { // A core of an earlier release ignores the checksum.
+			return nil, newWriterFault("the items of stripe %d have changed since their verification", request.StripeId)
 		}
 		endCommit := func() {}
 		if p.job.BeginCommit != nil {

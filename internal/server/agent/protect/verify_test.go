@@ -212,3 +212,20 @@ func TestPageWithAChangedReusedEntryIsNotCommitted(t *testing.T) {
 	requireWriterFault(t, err)
 	require.Len(t, f.listCommittedStripes(), 1)
 }
+
+// changingSource changes the mode of each file that it opens, which no verification of a record uses.
+type changingSource struct{ content.Source }
+
+func (s changingSource) OpenFile(ctx context.Context, file *pb.FileVersion) (content.BlockReader, error) {
+	file.Mode++
+	return s.Source.OpenFile(ctx, file)
+}
+
+func TestStripeWithAChangedItemIsNotCommitted(t *testing.T) {
+	f := newBlobFixture(t)
+	f.source = changingSource{f.memory}
+	f.setFile("file", generateBytes(1, 1000))
+	_, err := f.runJob(t.Context())
+	requireWriterFault(t, err)
+	require.Empty(t, f.listCommittedStripes())
+}

@@ -189,6 +189,10 @@ func (s *Service) CommitStripe(ctx context.Context, request *pb.CommitStripeRequ
 	if len(staleGroupIndexes) > 0 {
 		return &pb.CommitStripeResponse{StaleGroupIndexes: staleGroupIndexes}, nil
 	}
+	if !pack.HasIntactItems(request) {
+		return nil, errcode.New(errcode.Corrupt, "the items of stripe %d differ from items_checksum, so the memory of the agent or "+
+			"of the core is faulty", request.StripeId)
+	}
 	for _, item := range request.Items {
 		if file := item.GetFile(); len(file.GetHash()) != len(content.Hash{}) || file.GetCollectionId() != stripe.CollectionId {
 			return nil, errcode.New(errcode.Invalid, "item %q has a hash of %d bytes and collection %d; expected %d bytes and collection %d",
