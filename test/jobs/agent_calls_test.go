@@ -40,7 +40,7 @@ func TestCallsOfAnAgent(t *testing.T) {
 	scheduleID, err := strconv.ParseUint(f.startJob("data:", "--every", "1h", "--update-project", "updated"), 10, 64)
 	require.NoError(t, err)
 
-	failedID := f.startJob("data:$(absent)", "--detach")
+	failedID := f.startFailingJob("$(absent)")
 	expectedNotice := failedID + ` data:$(absent) "data:$(absent)" does not exist, or is excluded` + "\n"
 	simtest.WaitUntil(t, func() error {
 		if notice, _ := os.ReadFile(noticePath); string(notice) != expectedNotice {

@@ -55,12 +55,12 @@ func TestDetachedJobKeepsItsLimitAndResumesAfterFailures(t *testing.T) {
 
 func TestJobEndsAsItsProtectWouldHave(t *testing.T) {
 	runFixture(t, newSmallFiles(), func(f *fixture) {
-		jobID := f.startJob("data:absent", "--detach")
+		jobID := f.startFailingJob("excluded")
 		unknown := f.runCommand(3, "job", "wait", jobID)
 		require.Contains(f.t, string(unknown.Stderr), "does not exist")
 		require.Empty(f.t, string(unknown.Stdout))
 		require.Equal(f.t, "failed", f.getJob(jobID).State)
-		f.runCommand(6, "job", "wait", f.startJob("data:", "--detach", "--region", "nowhere"))
+		f.runCommand(6, "protect", "data:", "--detach", "--region", "nowhere")
 
 		f.runCommand(0, "project", "create", "study")
 		f.runCommand(0, "project", "add", "study", "data:raw")

@@ -12,6 +12,13 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
+// startFailingJob protects a new file that is excluded, which only the job's scan finds out.
+func (f *fixture) startFailingJob(name string) string {
+	f.runCommand(0, "publish", f.root, "--name", "data", "--exclude", name)
+	require.NoError(f.t, os.WriteFile(filepath.Join(f.root, name), nil, 0o644))
+	return f.startJob("data:"+name, "--detach")
+}
+
 func TestJobAndDryRunFailForAnotherOwnersUnsavedFile(t *testing.T) {
 	runFixture(t, newSmallFiles(), func(f *fixture) {
 		f.runCommand(0, "project", "create", "study")
