@@ -53,7 +53,9 @@ func (e *examiner) examinePath(path string, old *statcache.Record) error {
 		if e.ReportWriter != nil && !e.Filter.IsExcluded(path, false) {
 			e.reportWriter(path, name)
 		}
-		stat, err = e.getStat(e.directory, name)
+		if stat, err = e.getStat(e.directory, name); err == nil {
+			e.writeBackIfDue(name, stat)
+		}
 	}
 	isDirectory := stat.Type == pb.EntryType_ENTRY_TYPE_DIRECTORY
 	switch {

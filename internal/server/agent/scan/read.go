@@ -186,7 +186,7 @@ func (e *examiner) readRecord(ctx context.Context, pending pendingPath, attempt 
 	if keepsHash {
 		record.Hash, err = pending.record.Hash, inspectFirstBlock(file)
 	} else {
-		record.IsTrusted = e.directory.WaitForWrites(descriptor, record.CtimeNanos)
+		record.IsTrusted = e.directory.WaitForWrites(descriptor, record.CtimeNanos) && e.writeBackIfOld(descriptor, record.Stat)
 		if e.Captures != nil && e.Mode == ModeIndex && !record.IsTrusted {
 			state, err := e.waitForWriter(ctx, pending, descriptor, call)
 			var captured *statcache.Record

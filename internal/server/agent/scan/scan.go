@@ -182,6 +182,8 @@ type scanner struct {
 	// isRound is set if Counts already include the records. startTime is then that of the first scan.
 	isRound   bool
 	startTime time.Time
+	// writeback is set for the first scan of the whole tree, unless it only counts or verifies.
+	writeback *writebackWindow
 	// movedPaths is set for the last round. It has the targets that existed under another name when the first scan began.
 	movedPaths *pathSet
 }
@@ -203,7 +205,17 @@ func ScanPaths(ctx context.Context, job Job, targets map[string]Scope) error {
 	if job.Commit != nil {
 		runScan = first.scanWithRounds
 	}
-	if err := runScan(ctx); err != nil || targets[""]&ScopeSubtree == 0 || job.Mode != ModeIndex && job.Mode != ModeDetect {
+	if targets[""]&ScopeSubtree == 0 || job.Mode != ModeIndex && job.Mode != ModeDetect {
+		return runScan(ctx)
+	}
+	var err error
+	if first.writeback, err = newWritebackWindow(job); err != nil {
+		return err
+	}
+	if err := runScan(ctx); err != nil {
+		return err
+	}
+	if err := first.writeback.advanceSessions(job); err != nil {
 		return err
 	}
 	return job.Tasks.runEffect(func() error {

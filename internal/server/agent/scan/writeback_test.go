@@ -3,11 +3,13 @@
 package scan
 
 import (
+	"os"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/fedstore/fedstore/internal/server/agent/statcache"
 )
@@ -38,4 +40,38 @@ func TestRecentFilesAreHashedAfterARemountBeneathTheRoot(t *testing.T) {
 	f.requireScan(Job{}, 100)
 	f.recordEndedSession("volume", time.Now())
 	f.requireScan(Job{}, 100, "volume")
+}
+
+func (f *fixture) countDirtyPages(path string) uint64 {
+	file, err := os.Open(f.getPath(path))
+	require.NoError(f.t, err)
+	defer file.Close()
+	var stat unix.Cachestat_t
+	_ = unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &stat, 0) // The count stays 0 before Linux 6.5.
+	return stat.Dirty + stat.Writeback
+}
+
+func TestFileThatNoRebootWouldHashAgainIsWrittenBack(t *testing.T) {
+	defer func(delay time.Duration) { maxWritebackDelay = delay }(maxWritebackDelay)
+	maxWritebackDelay = 300 * time.Millisecond
+	f := newFixture(t, "hashed while recent")
+	f.writeFile("hashed when old", 1, 100)
+	if f.countDirtyPages("hashed when old") == 0 {
+		t.Skip("the kernel reports no dirty pages")
+	}
+	time.Sleep(maxWritebackDelay + fineTick)
+	session, err := f.cache.GetMountSession("")
+	require.NoError(t, err)
+
+	require.NoError(t, f.runScan(Job{}, "hashed when old"))
+	require.Zero(t, f.countDirtyPages("hashed when old"))
+	current, err := f.cache.GetMountSession("")
+	require.NoError(t, err)
+	require.Equal(t, session, current, "a partial scan has not written back the other file")
+
+	f.requireScan(Job{}, 0)
+	require.Zero(t, f.countDirtyPages("hashed while recent"))
+	current, err = f.cache.GetMountSession("")
+	require.NoError(t, err)
+	require.True(t, current.LastScanTime.After(session.LastScanTime))
 }

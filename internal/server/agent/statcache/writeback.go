@@ -12,7 +12,7 @@ import (
 )
 
 // MountSession says that a file system had been mounted without interruption from the start of the session ID
-// until LastScanTime.
+// until LastScanTime, which is that start or the start of a later scan of the whole tree.
 type MountSession struct {
 	ID           string
 	LastScanTime time.Time
