@@ -39,6 +39,9 @@ type Entry struct {
 	// Mode and ModificationTime of a directory that has entries are zero if they were not indexed.
 	Mode             fs.FileMode
 	ModificationTime time.Time
+	// VersionDelay, added to ModificationTime, gives a later second than that of the content which the file replaced with
+	// the same mtime. It is zero otherwise.
+	VersionDelay time.Duration
 	// Durable is set if this version has a saved durable copy: one that is not lost, released, unverified or unstable.
 	Durable bool
 	// Archived is set if an archive holds that copy, and ArchiveOnly if the collection has the version only for that reason.
@@ -87,6 +90,7 @@ func toEntry(entry *pb.Entry) Entry {
 	}
 	if len(file.GetHash()) > 0 || file.GetMtimeNs() != 0 {
 		converted.ModificationTime = time.Unix(0, file.GetMtimeNs())
+		converted.VersionDelay = time.Duration(entry.GetVersionDelaySeconds()) * time.Second
 	}
 	switch file.GetType() {
 	case pb.EntryType_ENTRY_TYPE_DIRECTORY:

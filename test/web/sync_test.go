@@ -15,7 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Each change keeps the size. The second sets an mtime before the last download, as a project's update can.
+// Each change keeps the size. The second sets an mtime before the last download, as a project's update can. The last
+// three have the mtime of the third, or the next second.
 func TestRepeatedSyncsLeaveTheCurrentContent(t *testing.T) {
 	t.Parallel()
 	for name, getArguments := range map[string]func(client *s3Client, directory string) []string{
@@ -49,10 +50,11 @@ func TestRepeatedSyncsLeaveTheCurrentContent(t *testing.T) {
 				requireFiles(t, directory, files)
 				return output
 			}
-			for i, mtimeOffset := range []time.Duration{8 * time.Hour, -time.Hour, 0} {
+			start := time.Now()
+			for i, mtimeOffset := range []time.Duration{8 * time.Hour, -time.Hour, 0, 0, 0, time.Second} {
 				files["dose"] = fmt.Append(nil, "dose=", i)
 				root := federation.WriteFiles(t, "data", map[string][]byte{"dose": files["dose"]})
-				mtime := time.Now().Truncate(time.Second).Add(mtimeOffset - time.Second/2)
+				mtime := start.Truncate(time.Second).Add(mtimeOffset - time.Second/2)
 				require.NoError(t, os.Chtimes(filepath.Join(root, "dose"), mtime, mtime))
 				federation.RunAsUser(t, ownerSite, "project", "update", "study")
 				runSync()

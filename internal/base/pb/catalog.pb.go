@@ -226,9 +226,11 @@ type Entry struct {
 	IsArchiveOnly bool `protobuf:"varint,301,opt,name=is_archive_only,json=isArchiveOnly,proto3" json:"is_archive_only,omitempty"`
 	// The version was read once, without a lease, from a file that kept changing. In a snapshot it also has a failure, so that
 	// a reader that ignores this field refuses it.
-	IsUnstable    bool `protobuf:"varint,320,opt,name=is_unstable,json=isUnstable,proto3" json:"is_unstable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUnstable bool `protobuf:"varint,320,opt,name=is_unstable,json=isUnstable,proto3" json:"is_unstable,omitempty"`
+	// The seconds to add to the mtime so that it differs from that of the content which this version replaced.
+	VersionDelaySeconds int64 `protobuf:"varint,590,opt,name=version_delay_seconds,json=versionDelaySeconds,proto3" json:"version_delay_seconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -434,6 +436,13 @@ func (x *Entry) GetIsUnstable() bool {
 		return x.IsUnstable
 	}
 	return false
+}
+
+func (x *Entry) GetVersionDelaySeconds() int64 {
+	if x != nil {
+		return x.VersionDelaySeconds
+	}
+	return 0
 }
 
 type GetNameRequest struct {
@@ -2547,7 +2556,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x19fedstore/v1/catalog.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/keys.proto\x1a\x16fedstore/v1/link.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x1afedstore/v1/scanning.proto\x1a\x19fedstore/v1/sharing.proto\"m\n" +
 	"\vConsistency\x12\"\n" +
 	"\flinearizable\x18\x01 \x01(\bR\flinearizable\x12:\n" +
-	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\xb3\a\n" +
+	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\xe8\a\n" +
 	"\x05Entry\x12,\n" +
 	"\x06change\x18\xe0\x03 \x01(\x0e2\x13.fedstore.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12,\n" +
@@ -2582,7 +2591,8 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"isArchived\x12'\n" +
 	"\x0fis_archive_only\x18\xad\x02 \x01(\bR\risArchiveOnly\x12 \n" +
 	"\vis_unstable\x18\xc0\x02 \x01(\bR\n" +
-	"isUnstable\"\xaa\x01\n" +
+	"isUnstable\x123\n" +
+	"\x15version_delay_seconds\x18\xce\x04 \x01(\x03R\x13versionDelaySeconds\"\xaa\x01\n" +
 	"\x0eGetNameRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
 	"\vconsistency\x18\x02 \x01(\v2\x18.fedstore.v1.ConsistencyR\vconsistency\x12&\n" +

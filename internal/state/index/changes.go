@@ -69,6 +69,9 @@ func applyChanges(tx kv.Writer, entry kv.LogEntry, changes *pb.IndexChanges) err
 	if err := storeLastHashes(tx, entry, changes); err != nil {
 		return err
 	}
+	if err := storeVersionTimes(tx, entry, changes); err != nil {
+		return err
+	}
 	hasDeletion := false
 	err = ScanChanges(changes.PackedChanges, entryPrefix, func(key, value []byte) error {
 		if len(value) == 0 {

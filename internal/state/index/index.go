@@ -25,6 +25,7 @@ const (
 	prefixLinkTarget    = 'l' // collection ID, hash of the link -> IndexLinkRecord
 	prefixLinkMark      = 'L' // collection ID -> the varint of GetLinkMark, or empty
 	prefixMoveCount     = 'm' // collection ID -> varint
+	prefixVersionTime   = 'v' // collection ID, path -> the records of storeVersionTimes
 	prefixPublisher     = 'p' // publisher ID -> IndexPublisherState
 	prefixPruneMark     = 'q' // project ID, collection ID -> IndexPruneMark
 	prefixPruned        = 'Q' // project ID -> varint, the highest IndexPruning.project_version since the last restore

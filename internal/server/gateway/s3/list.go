@@ -100,7 +100,7 @@ func (c *call) listObjects() error {
 		result.NextMarker = c.encodeOptionalKey(appendListingTime(page.lastItem, query.listingTime))
 	}
 	for _, file := range page.files {
-		lastModified := formatTime(cmp.Or(query.listingTime, file.ModificationTime))
+		lastModified := formatTime(cmp.Or(query.listingTime, web.GetLastModified(&file)))
 		result.Contents = append(result.Contents, listedObject{c.encodeKey(file.Path), lastModified, web.GetETag(&file), file.Size, "STANDARD"})
 	}
 	for _, prefix := range page.commonPrefixes {

@@ -73,7 +73,7 @@ func classifyRefusal(readErr error, isReplaced bool) error {
 // range, or plan its ranges from the size in a HEAD reply.
 func (c *call) planReply(entry *client.Entry) (web.Reply, error) {
 	// rclone reads the exact mtime from this header.
-	if nanos := entry.ModificationTime.UnixNano(); nanos >= 0 {
+	if nanos := web.GetLastModified(entry).UnixNano(); nanos >= 0 {
 		c.response.Header()["x-amz-meta-mtime"] = []string{fmt.Sprintf("%d.%09d", nanos/1e9, nanos%1e9)}
 	}
 	reply, planErr := web.PlanReply(c.response.Header(), c.request, entry)

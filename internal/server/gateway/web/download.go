@@ -55,10 +55,15 @@ type Reply struct {
 // GetETag returns the entity tag of a file. It cannot be mistaken for an MD5 hash, of one part or many.
 func GetETag(entry *client.Entry) string { return `"blake3-` + entry.Hash + `"` }
 
+// GetLastModified returns the time by which clients tell whether a file has changed.
+func GetLastModified(entry *client.Entry) time.Time {
+	return entry.ModificationTime.Add(entry.VersionDelay)
+}
+
 // PlanReply applies the conditions and the range of request to entry, as RFC 9110 orders them, and
 // sets the validators in header. With ErrInvalidRange it returns an empty, partial reply.
 func PlanReply(header http.Header, request *http.Request, entry *client.Entry) (Reply, error) {
-	etag, modificationTime := GetETag(entry), entry.ModificationTime.Truncate(time.Second)
+	etag, modificationTime := GetETag(entry), GetLastModified(entry).Truncate(time.Second)
 	header["ETag"] = []string{etag}
 	header.Set("Last-Modified", modificationTime.UTC().Format(http.TimeFormat))
 	if tags := request.Header.Get("If-Match"); tags != "" {

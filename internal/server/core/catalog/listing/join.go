@@ -71,6 +71,8 @@ type joinCursor struct {
 	items *index.ItemCursor
 	// entries is nil for an unpublished collection.
 	entries *archived.Cursor
+	// versionTimes is nil for an agent.
+	versionTimes *index.VersionTimeCursor
 	// isArchiveOnly is set if the collection has the path that Seek found only through its archive.
 	isArchiveOnly bool
 	copies        copyCursor
@@ -119,6 +121,9 @@ func openJoin(core *view.Core, resolved *view.Resolution, collection *pb.Collect
 		}
 		join.items, err = index.NewItemCursor(core.GetShardReader(collection), resolved.Project.Id, collection.Id, resolved.ToCollectionPath(query.Path), visibility)
 	}
+	if err == nil && !resolved.IsForAgent {
+		join.versionTimes, err = index.NewVersionTimeCursor(core.GetShardReader(collection), collection.Id)
+	}
 	if err == nil && !collection.Unpublished {
 		archive := reader
 		if resolved.IsForAgent {
@@ -142,6 +147,9 @@ func (j *joinCursor) Close() error {
 	}
 	if j.entries != nil {
 		err = errors.Join(err, j.entries.Close())
+	}
+	if j.versionTimes != nil {
+		err = errors.Join(err, j.versionTimes.Close())
 	}
 	return err
 }
@@ -208,6 +216,11 @@ func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err erro
 		}
 		if entries, err = j.appendEntry(entries, file, currentHash, fileCopy); err != nil {
 			return nil, err
+		}
+		if j.versionTimes != nil {
+			if entries[len(entries)-1].VersionDelaySeconds, err = j.versionTimes.FindDelay(j.path, file); err != nil {
+				return nil, err
+			}
 		}
 		if j.query.isForProtect {
 			return entries, j.pins.describePin(entries[len(entries)-1], fileCopy)

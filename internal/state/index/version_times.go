@@ -1,0 +1,96 @@
+package index
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
+)
+
+// S3 clients take a file of equal size and time, in whole seconds, for unchanged. So content that replaces other content
+// without a later second in its mtime gets a version time: the second after that of the content which it replaces.
+// The value of a path has one record for each such content, the newest first: its hash, and that second (8 bytes).
+
+const (
+	versionTimeSize = hashSize + 8
+	// maxVersionTimeCount bounds the records of a path. An older one matters only while a project pins its content.
+	maxVersionTimeCount = 64
+)
+
+func getMtimeSeconds(value []byte) int64 {
+	return time.Unix(0, int64(binary.BigEndian.Uint64(value[mtimeOffset:]))).Unix()
+}
+
+// findVersionSeconds returns the version time of hash, or mtimeSeconds if that is later or records has none.
+func findVersionSeconds(records, hash []byte, mtimeSeconds int64) int64 {
+	for record := range slices.Chunk(records, versionTimeSize) {
+		if len(record) == versionTimeSize && bytes.Equal(record[:hashSize], hash) {
+			return max(mtimeSeconds, int64(binary.BigEndian.Uint64(record[hashSize:])))
+		}
+	}
+	return mtimeSeconds
+}
+
+// storeVersionTimes precedes the changes of a batch, which must be valid.
+func storeVersionTimes(tx kv.Writer, entry kv.LogEntry, changes *pb.IndexChanges) error {
+	if entry.Version < version.V5 {
+		return nil
+	}
+	entryPrefix := makeKey(prefixEntry, changes.CollectionId)
+	entries, err := tx.NewIterator(bytes.Clone(entryPrefix), kv.GetPrefixEnd(entryPrefix))
+	if err != nil {
+		return err
+	}
+	times, err := NewVersionTimeCursor(tx, changes.CollectionId)
+	if err != nil {
+		return errors.Join(err, entries.Close())
+	}
+	err = ScanChanges(changes.PackedChanges, entryPrefix, func(key, value []byte) error {
+		if !hasType(value, pb.EntryType_ENTRY_TYPE_FILE) || !entries.SeekExact(key) {
+			return entries.GetError()
+		}
+		previous, hash, path := entries.Value(), value[hashOffset:mtimeOffset], key[len(entryPrefix):]
+		if !hasType(previous, pb.EntryType_ENTRY_TYPE_FILE) || bytes.Equal(previous[hashOffset:mtimeOffset], hash) {
+			return nil
+		}
+		records := times.findRecords(path)
+		previousSeconds := findVersionSeconds(records, previous[hashOffset:mtimeOffset], getMtimeSeconds(previous))
+		if seconds := getMtimeSeconds(value); seconds < getMtimeSeconds(previous) || seconds > previousSeconds {
+			return nil
+		}
+		updated := binary.BigEndian.AppendUint64(bytes.Clone(hash), uint64(previousSeconds+1))
+		updated = append(updated, records[:min(len(records), (maxVersionTimeCount-1)*versionTimeSize)]...)
+		return tx.Set(append(makeKey(prefixVersionTime, changes.CollectionId), path...), updated)
+	})
+	return errors.Join(err, entries.Close(), times.Close())
+}
+
+// VersionTimeCursor reads the version times of one collection, fastest in ascending order.
+type VersionTimeCursor struct{ keyCursor }
+
+// NewVersionTimeCursor returns a cursor that the caller must close. Close reports the errors of its reads.
+func NewVersionTimeCursor(reader kv.Reader, collectionID uint64) (*VersionTimeCursor, error) {
+	keys, err := newKeyCursor(reader, makeKey(prefixVersionTime, collectionID), nil)
+	if err != nil {
+		return nil, err
+	}
+	return &VersionTimeCursor{keys}, nil
+}
+
+func (c *VersionTimeCursor) findRecords(path []byte) []byte {
+	if actual, found := c.seekKey(path); !found || !bytes.Equal(actual, path) {
+		return nil
+	}
+	return c.iterator.Value()
+}
+
+// FindDelay returns the whole seconds by which the version time of file, which is at path, follows its mtime.
+func (c *VersionTimeCursor) FindDelay(path []byte, file *pb.FileVersion) (delaySeconds int64, _ error) {
+	mtimeSeconds := time.Unix(0, file.GetMtimeNs()).Unix()
+	return findVersionSeconds(c.findRecords(path), file.GetHash(), mtimeSeconds) - mtimeSeconds, c.iterator.GetError()
+}

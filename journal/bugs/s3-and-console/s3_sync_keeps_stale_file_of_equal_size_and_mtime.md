@@ -1,0 +1,20 @@
+# An S3 sync keeps a stale file of equal size and mtime
+
+**Found by** an independent test: `s3_sync_keeps_stale_file_of_equal_size_and_mtime`. `aws s3 sync --exact-timestamps` and `rclone copy` exited 0.
+
+**Cause.** Both compare only size and time, and the gateway gave the file's mtime.
+
+**Fix.** From version 5, a shard records a later second for content that replaces other content in the same second of mtime
+(`index.storeVersionTimes`). S3 gives that time, also for a project that pins the version. All other files keep their exact mtime.
+
+| Rejected | Reason |
+|---|---|
+| The commit time of every version | 8 more bytes for each entry, and no download would keep its mtime |
+| Digits of the hash in the nanoseconds | The AWS CLI sets whole seconds, so it would download everything each time |
+| A record at the gateway of what each user was sent | It never expires, and misses downloads through another gateway |
+
+**Cost.** Each replica seeks the previous entry of each changed file, and each listing opens one more iterator.
+
+**Open.** If a scan finds the file deleted before it returns with other content and the same size and mtime, the index no longer has what it replaces.
+
+**Tests.** `TestEachContentOfAPathHasALaterSecond`, `TestRepeatedSyncsLeaveTheCurrentContent`.
