@@ -15,9 +15,8 @@ present and has a receipt. The file is removed when the fetch reaches its end, u
 synced, because a lost receipt costs one transfer.
 
 A file that is only verified gets no receipt. So the copy of an original is always read by the run that exits 0, and an
-interrupted verification starts again. An absent duplicate is still copied from the first file with its content, even if
-it has a durable copy of its own. A present one is skipped only if it shares that file's copy.
+interrupted verification starts again.
 
-A tester (a model) showed that such a fetch therefore exits 0 although a duplicate's own copy is unreadable, and that a receipt of any
-age is trusted. Reading each duplicate's copy, and expiring receipts after seven days, both worked. Neither was kept, because each
-contradicts the promise that duplicates and verified blocks are transferred once. The delivered bytes are right in both cases.
+At first an absent duplicate was still copied from the first file with its content, and a receipt of any age was trusted, so that
+duplicates and verified blocks were transferred once. [Both were changed](../bugs/fetch/durable_fetch_accepts_lost_copy_of_duplicate.md),
+because users delete originals on this command's result.

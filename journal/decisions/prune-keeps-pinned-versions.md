@@ -22,11 +22,14 @@ Marks have an index of their own. The leader compares them with the items only w
 changed, so the end of a pin costs no scan of the collection until its retention period is over.
 
 A lookup finds the pins itself when a copy has only pruned snapshots. Marks made at the prune would have lagged behind
-`project add --snapshot` and `project remove`, and `delete_after` with them.
+`project add --snapshot` and `project remove`, and `delete_after` with them. Such marks were
+[added later](../bugs/copy-lifetime/copy_deleted_soon_after_its_last_pin.md), but a lookup still does not rely on them.
 
 **Under version 3** a leader of this release leaves pinned paths out of its sweeps, without the fence. A leader of 6960906 still deletes them.
 A copy that version 3 has swept looks like one that `unprotect` released, and was at first deleted. The collection's last 1,024 unprotects
 are recorded, so it now counts as swept if none of those may cover it. If one may, it is deleted: no pin overrides an owner's erasure.
+That loses a pinned copy if the unprotect was undone. Keeping every copy in doubt would instead cancel each erasure of version 3 whose snapshots
+were pruned too, which is far more common. `TestPinCancelsASweepOfVersion3AfterAnUndoneUnprotect` is an expected failure.
 
 **An omission.** A kept copy was in no tree, so its owner could list it but read it only through the project, and not at all after a
 mistaken `project remove`. The tree of `--snapshot 0` now has each copy that was ever marked. `--at` does not, since it would show part of a pruned snapshot.

@@ -205,6 +205,8 @@ func (f *federation) checkRecoveryFromFuture(t *testing.T, stoppedSite string) {
 		})
 	}
 	f.waitForExit(t, exitDenied, f.GetUserProfile(f.reader), "cat", "study:data/retained")
+	time.Sleep(12 * time.Second) // The leader looks for due releases every 5 s.
+	f.waitForExit(t, 0, f.GetUserProfile(f.owner), "cat", "data:released", "--source", "durable")
 	f.waitForExit(t, 0, f.GetUserProfile(f.owner), "unprotect", "data:retained")
 	f.RunAsUser(t, f.owner, "unprotect", "data:retained", "--undo")
 	futureToken := f.addUser(t, f.reader)

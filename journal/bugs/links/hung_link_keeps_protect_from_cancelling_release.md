@@ -10,7 +10,7 @@
 **Fix.** It first cancels the releases within PATH, then follows the links, and then cancels those of the targets that it
 has found, also after an error.
 
-**Cost.** One more listing of PATH if it has links. A target stays released while the link to it cannot be read. A
+**Cost.** One more listing of PATH if it has links. A target stayed released while the link to it could not be read, until [a later fix](hung_link_keeps_recorded_target_released.md). A
 `--region` that only a target's rule refuses now cancels the releases within PATH.
 
 **Tests.** `TestProjectPathIsClaimedBeforeItsLinksAreRead`,

@@ -33,6 +33,16 @@ func ScanFutureReleases(
 	return nil
 }
 
+// ListSweepsBetween returns the collections that have a sweep with a due time in [startNanos, endNanos).
+func ListSweepsBetween(reader kv.Reader, startNanos, endNanos int64) (map[uint64]bool, error) {
+	hasSweep := map[uint64]bool{}
+	lower, upper := keyspace.EncodeKey(keyspace.PrefixSweep, uint64(startNanos)), keyspace.EncodeKey(keyspace.PrefixSweep, uint64(endNanos))
+	return hasSweep, kv.ScanRange(reader, lower, upper, func(key, _ []byte) error {
+		hasSweep[keyspace.DecodeNumber(key, 1)] = true
+		return nil
+	})
+}
+
 // PlanSnapshotExpiries returns the commands that make the pruned snapshots with deleteAfterNanos due.
 func PlanSnapshotExpiries(reader kv.Reader, deleteAfterNanos int64) (commands []*pb.SnapshotCommand, _ error) {
 	err := kv.ScanPrefix(reader, keyspace.EncodeKey(keyspace.PrefixSweep, uint64(deleteAfterNanos)), func(key, _ []byte) error {

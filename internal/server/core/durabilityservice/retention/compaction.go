@@ -44,7 +44,11 @@ func (s *Service) expireDueData(ctx context.Context, collectionID uint64) (bool,
 	if err != nil {
 		return false, err
 	}
-	if isDue {
+	isEarly, err := s.listEarlySweeps()
+	if err != nil {
+		return false, err
+	}
+	if isDue && !isEarly[collectionID] {
 		if err := s.sweepCollection(ctx, collectionID); err != nil {
 			return false, err
 		}

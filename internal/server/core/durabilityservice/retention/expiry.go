@@ -34,6 +34,7 @@ const (
 // runRetention deletes released copies while this core leads the durability group.
 func (s *Service) runRetention(ctx context.Context) {
 	for range timing.Repeat(ctx, retentionInterval, timing.FixedDelay) {
+		s.getDeletionTimes() // A core that does not lead must observe the clocks too.
 		for hasMore := true; hasMore && s.replica.IsLeader(raftgroup.Durability); {
 			var err error
 			if hasMore, err = s.deleteExpiredCopies(ctx); err != nil && ctx.Err() == nil {
@@ -51,7 +52,8 @@ func (s *Service) deleteExpiredCopies(ctx context.Context) (bool, error) {
 	var hasProgress, hasFailed atomic.Bool
 	batchCount := 0
 	view := s.replica.OpenView(raftgroup.Durability)
-	listErr := scanReleasedBatches(view, 0, s.replica.GetUnixNanos(), func(files []*pb.FileVersion) error {
+	_, dueNanos := s.getDeletionTimes()
+	listErr := scanReleasedBatches(view, 0, dueNanos, func(files []*pb.FileVersion) error {
 		batches.Go(func() error {
 			hasDeleted, err := s.deleteCopies(ctx, &pb.UpdateCopiesCommand{Files: files})
 			if hasDeleted {

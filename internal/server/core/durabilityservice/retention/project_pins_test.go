@@ -155,3 +155,23 @@ func TestPinThatEndsBeforeTheSweepStartsARetentionPeriod(t *testing.T) {
 	require.NoError(t, f.expireMarks(f.GetContext(), map[uint64]markComparison{}))
 	require.GreaterOrEqual(t, f.getCopy().KeepUntilNs, removalNanos+f.trust.GetRegistry().GetRetentionPeriodNs())
 }
+
+// An expected failure: see journal/decisions/prune-keeps-pinned-versions.md.
+func TestPinCancelsASweepOfVersion3AfterAnUndoneUnprotect(t *testing.T) {
+	f := newSweepFixture(t)
+	f.AppliesVersion3.Store(true)
+	for _, command := range []*pb.UpdateCopiesCommand{
+		{Action: pb.CopyAction_COPY_ACTION_RELEASE, RetentionPeriodNs: int64(time.Hour), BegunRelease: &pb.PathRelease{}},
+		{Action: pb.CopyAction_COPY_ACTION_RESTORE},
+	} {
+		command.Files = []*pb.FileVersion{f.file}
+		_, _, err := f.replica.ProposeCommand(f.GetContext(), local.NewUpdateCopiesCommand(command))
+		require.NoError(t, err)
+	}
+	require.True(t, f.runSweep())
+	f.AppliesVersion3.Store(false)
+	require.False(t, f.publishStage())
+	f.runDeletion()
+	require.Nil(t, f.getCopy(), "the expected failure is absent; update the known issues")
+	t.Skip("expected failure: version 3 stored nothing that tells this sweep from the unprotect")
+}

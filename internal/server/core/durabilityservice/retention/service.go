@@ -24,6 +24,7 @@ type Service struct {
 	trust     *identity.Trust
 	// visibilityCache has the project versions that sweeps and prunes have read.
 	visibilityCache visibilityCache
+	clockHistory    clockHistory
 }
 
 // NewService returns the Service of a core.

@@ -30,8 +30,7 @@ func isBatchFull(pathCount, pathBytes int) bool {
 func (s *Service) runSweeps(ctx context.Context) {
 	for range timing.Repeat(ctx, retentionInterval, timing.FixedDelay) {
 		for s.replica.IsLeader(raftgroup.Durability) {
-			collectionID, err := contentstate.FindDueSweep(
-				s.replica.GetReader(raftgroup.Durability), s.replica.GetUnixNanos(), s.replica.NewSuspensionCheck())
+			collectionID, err := s.findDueSweep()
 			if err == nil && collectionID != 0 {
 				err = s.sweepCollection(ctx, collectionID)
 			}
@@ -43,6 +42,18 @@ func (s *Service) runSweeps(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// findDueSweep returns a collection that may be swept now, or 0.
+func (s *Service) findDueSweep() (uint64, error) {
+	nowNanos, isSuspended := s.replica.GetUnixNanos(), s.replica.NewSuspensionCheck()
+	isEarly, err := s.listEarlySweeps()
+	if err != nil {
+		return 0, err
+	}
+	return contentstate.FindDueSweep(s.replica.GetReader(raftgroup.Durability), nowNanos, func(collectionID uint64) bool {
+		return isEarly[collectionID] || isSuspended(collectionID)
+	})
 }
 
 // applySnapshotCommand is ProposeSnapshotCommand for a loop. It returns once the local replica has applied command.
