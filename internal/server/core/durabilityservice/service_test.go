@@ -140,6 +140,11 @@ func TestCommitChecksSignaturesCapsuleAndLossTolerance(t *testing.T) {
 		require.ErrorContains(t, err, "pack_capsule is damaged")
 	}
 
+	request.ItemsChecksum = new(pack.SumItems(request.Items) + 1)
+	_, err = alice.CommitStripe(f.GetContext(), request)
+	require.ErrorContains(t, err, "differ from items_checksum")
+	request.ItemsChecksum = nil
+
 	request.Acknowledgements[1].Fragments[0].Hash[0]++
 	request.Acknowledgements[2].Signature = f.StoreKeys[stripe.Groups[0].Site].Sign(erasure.EncodeAcknowledgement(request.Acknowledgements[2]))
 	response, err := alice.CommitStripe(f.GetContext(), request)
