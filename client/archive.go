@@ -310,6 +310,9 @@ func (r *archiveRun) inspectOriginals(ctx context.Context) error {
 			reportWarning(FileFailure{Path: string(warning.Path), Err: errcode.FromFailure(warning.Failure)})
 		}
 		for _, path := range progress.ExcludedPaths {
+			if !names.IsWithin(path, request.Path) {
+				continue // An agent of an earlier release also names those beneath link targets.
+			}
 			isExcluded[xxhash.Sum64(path)] = true
 			r.result.ExcludedCount = uint64(len(isExcluded))
 			// An agent of an earlier release names the path only here.

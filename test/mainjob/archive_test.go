@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 	"github.com/fedstore/fedstore/internal/format/content"
@@ -205,5 +206,23 @@ func TestWhatArchivePermitsToDeleteSurvivesPrunesAndThePromisedFailure(t *testin
 		for linkPath, expected := range r.expectedTargets {
 			require.Equal(t, expected, describeContent(filepath.Join(outputDirectory, linkPath)), "the target of %s:%s", r.name, linkPath)
 		}
+	}
+}
+
+// Each of these commands can remove a file without a copy from the index before the last step has read it.
+func TestArchiveFailsIfItsCollectionChangesDuringTheLastStep(t *testing.T) {
+	t.Parallel()
+	federation := simtest.Start(t, sim.NewTopology(5))
+	root := federation.WriteFiles(t, "data", map[string][]byte{"file": []byte("content")})
+	owner, err := client.Open(federation.GetUserProfile(origin), client.Options{Timeout: simtest.Timeout})
+	require.NoError(t, err)
+	defer owner.Close()
+	for _, arguments := range [][]string{{"unpublish", "data"}, {"publish", root, "--name", "data", "--exclude", "late"}} {
+		federation.RunAsUser(t, origin, "publish", root, "--name", "data")
+		_, err := owner.Archive(t.Context(), client.Target{Name: "data"}, client.ArchiveOptions{ReportFile: func(string) error {
+			federation.RunAsUser(t, origin, arguments...)
+			return nil
+		}})
+		require.ErrorContains(t, err, "during the archive")
 	}
 }

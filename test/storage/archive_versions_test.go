@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -89,5 +90,26 @@ func TestAdditionFollowsLinksThroughArchivedEntries(t *testing.T) {
 		time.Sleep(time.Second)
 		expected := map[string][]byte{"notes.txt": f.files["notes.txt"], "runs/2025/a.raw": f.files["runs/2025/a.raw"]}
 		require.Equal(t, expected, f.fetchFiles(readerSite, "study:"))
+	})
+}
+
+// An expected failure: see journal/bugs/archive/repeated_restore_loses_archived_directory_modes.md.
+func TestRepeatedRestoreKeepsArchivedDirectoryModes(t *testing.T) {
+	runFixture(t, newTopology(5), func(t *testing.T, f *fixture) {
+		const archivedMode = 0o711
+		require.NoError(t, os.Chmod(f.getPath("runs/2026"), archivedMode))
+		f.runAsOwner("archive", "lab:runs/2026")
+		f.removeOriginals("runs/2026")
+		f.publishRoot()
+
+		// An interrupted fetch leaves a directory with the default mode, and a partial file.
+		require.NoError(t, os.Mkdir(f.getPath("runs/2026"), 0o755))
+		require.NoError(t, os.WriteFile(f.getPath("runs/2026/.fedstore-0123456789abcdef-0123456789abcdef.partial"), nil, 0o600))
+		f.publishRoot()
+		f.runAsOwner("fetch", "lab:runs/2026", f.root)
+		info, err := os.Stat(f.getPath("runs/2026"))
+		require.NoError(t, err)
+		require.NotEqualValues(t, archivedMode, info.Mode().Perm(), "the expected failure is absent; update the known issues")
+		t.Skip("expected failure: the index has the attributes of the unfinished directory")
 	})
 }

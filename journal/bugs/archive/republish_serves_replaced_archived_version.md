@@ -6,6 +6,7 @@
 
 **Cause.** The empty index hid no archive record.
 
-**Fix.** The [last hash](deleted_file_reveals_archived_version.md) outlives an `unpublish`.
+**Fix.** The [last hash](deleted_file_reveals_archived_version.md) outlives an `unpublish`. For a file that is replaced while unpublished, a reader
+without `--with-snapshots` is refused every archived version until the first scan has ended.
 
-**Test.** `TestRepublishDoesNotShowAReplacedArchivedVersion`.
+**Test.** `TestRepublishDoesNotShowAReplacedArchivedVersion`, `TestCollectionReaderGetsNoArchivedVersionUntilARepublishHasScanned`.

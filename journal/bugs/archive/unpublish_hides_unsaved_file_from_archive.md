@@ -8,4 +8,4 @@
 
 **Fix.** Each page checks the incarnation. After the last, the client requires the incarnation, root and exclusions of its last scan.
 
-**Test.** `TestPageFailsOnceAnUnpublishHasEmptiedTheIndex`.
+**Test.** `TestArchiveFailsIfItsCollectionChangesDuringTheLastStep`.

@@ -215,6 +215,14 @@ func (e *evaluation) openCursor(ctx context.Context, collection *pb.Collection) 
 		if e.purpose != pb.ReadPurpose_READ_PURPOSE_ORIGIN {
 			archive = e.Replica.GetReader(raftgroup.Durability)
 		}
+		// Until a scan has followed an unpublish, nothing shows which archived versions have been replaced meanwhile.
+		if archive != nil && collection.Incarnation > 0 {
+			if pending, err := index.FindPendingScan(e.GetShardReader(collection), collection); err != nil {
+				return nil, err
+			} else if pending == pb.PendingScan_PENDING_SCAN_EMPTIED {
+				archive = nil
+			}
+		}
 		return archived.NewCursor(e.GetShardReader(collection), archive, collection)
 	}
 	if err := e.WaitForItems(ctx, project, []raftgroup.ID{raftgroup.GetIndexID(collection.Shard)}); err != nil {

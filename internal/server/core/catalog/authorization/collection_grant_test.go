@@ -98,3 +98,26 @@ func TestLaggingDurabilityGroupDoesNotProlongACollectionReadersAccess(t *testing
 		require.Empty(t, l.GetPackSeeds(catalogtest.Bob, "data", stripeID))
 	}
 }
+
+// The original may have been replaced while the collection was unpublished.
+func TestCollectionReaderGetsNoArchivedVersionUntilARepublishHasScanned(t *testing.T) {
+	f := catalogtest.NewFixture(t)
+	file := catalogtest.NewFile(f.RegisterCollection("data"), "a", 1)
+	f.PublishFiles(file)
+	stripeID := f.SaveFiles(file)
+	archive := &pb.ArchiveVersionsCommand{Files: []*pb.FileVersion{file}, SnapshotId: 1}
+	_, err := f.Stripes.ChangeSnapshots(file.CollectionId, &pb.SnapshotCommand{Command: &pb.SnapshotCommand_ArchiveVersions{ArchiveVersions: archive}})
+	require.NoError(t, err)
+	grantCollection(t, f, "data", &pb.Grant{User: catalogtest.Bob.GetAddress()})
+	_, err = f.ConnectClients(catalogtest.Alice).UnpublishCollection(f.Ctx, &pb.ChangeNameRequest{Name: "data"})
+	require.NoError(t, err)
+	f.RegisterCollection("data")
+	publishPhase := func(phase pb.ScanPhase) {
+		f.PublishBatches(&pb.ChangeBatch{CollectionId: file.CollectionId, Files: []*pb.FileVersion{catalogtest.NewFile(file.CollectionId, "b", 1)}, ScanPhase: &phase})
+	}
+	publishPhase(pb.ScanPhase_SCAN_PHASE_FILLING)
+	require.Equal(t, errcode.Corrupt, f.GetFileCode(catalogtest.Bob, "data", catalogtest.Keys, file, 0))
+	require.Empty(t, f.GetPackSeeds(catalogtest.Bob, "data", stripeID))
+	publishPhase(pb.ScanPhase_SCAN_PHASE_COMPLETE)
+	require.Equal(t, errcode.OK, f.GetFileCode(catalogtest.Bob, "data", catalogtest.Keys, file, 0))
+}
