@@ -29,6 +29,11 @@ file must not hide a collection.
 A listing can miss both paths of a renamed file only if the old one is deleted while it runs. So the shard records the last batch
 with a deletion, and a mirror lists again if that has changed. Additions and modifications cost nothing.
 
+The first version had only that check. But a scan deletes the old paths before it hashes the new ones, so a whole listing can fall
+between the two. The record of a deletion therefore stays open until a batch ends its scan, and a mirror's listing begins only while
+none is open. After an interrupted command the agent finishes the scan itself. S3 listings do not wait for that, since one deleted file
+would block them for a `publish` of hours. A large file that a notification renames is still absent while it is hashed.
+
 | Option for a collection that never stops deleting | Result |
 |---|---|
 | Fail | Not built. It could never be mirrored |

@@ -1,6 +1,9 @@
 package system
 
-import "fmt"
+import (
+	"bytes"
+	"fmt"
+)
 
 // checkTotals requires that `du` and `find --unprotected` agree with the listing of name. A change may fall between the
 // commands, but cached totals that have missed one stay wrong.
@@ -11,6 +14,13 @@ func (w *world) checkTotals(name string) {
 		ArchivedFileCount int `json:"archived_file_count"`
 	}
 	profile := w.getProfile(w.getOwner(name))
+	if w.state[newPathFact(kindFormer, name, kindUnpublished)] != "" {
+		// A fault or a restore can leave a repeated publication without its scan.
+		result, _ := w.RunCommand(w.t.Context(), profile, "ls", name+":", "--timeout", "3s")
+		if result.ExitCode == exitUnavailable && bytes.Contains(result.Stderr, []byte("has not been scanned since it was published again")) {
+			return
+		}
+	}
 	w.waitUntil(func() error {
 		var expected totals
 		for _, entry := range w.listEntries(profile, name+":") {

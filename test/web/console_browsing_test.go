@@ -131,6 +131,10 @@ func TestConsoleShowsEarlierVersionsAndWhoReadThem(t *testing.T) {
 		require.Equal(t, []string{"kept"}, tagged.listLinks("download"))
 		refusal := reader.openPage(t, http.StatusConflict, tagged.getLink("Download all (.tar.gz)"))
 		require.Contains(t, decodeArchive(t, refusal.downloadLink("Download the other files")), "data-incomplete/kept")
+
+		federation.RunAsUser(t, ownerSite, "unpublish", "data")
+		require.Equal(t, []string{"kept", "notes", "notes"}, owner.openPage(t, http.StatusOK, "/browse/data").listLinks("download"))
+		reader.openPage(t, http.StatusNotFound, "/browse/data")
 	})
 }
 

@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ScanPhase is the part that a batch has in a scan of its whole collection.
+// ScanPhase is the part that a batch has in its scan.
 type ScanPhase int32
 
 const (
@@ -30,6 +30,10 @@ const (
 	ScanPhase_SCAN_PHASE_FILLING ScanPhase = 1
 	// With this batch, the index has the result of the whole scan.
 	ScanPhase_SCAN_PHASE_COMPLETE ScanPhase = 2
+	// Further batches of the scan may add the new paths of renamed files that this one deletes.
+	ScanPhase_SCAN_PHASE_UPDATING ScanPhase = 3
+	// The last batch of a scan that has had such deletions. SCAN_PHASE_COMPLETE implies it.
+	ScanPhase_SCAN_PHASE_UPDATED ScanPhase = 4
 )
 
 // Enum value maps for ScanPhase.
@@ -38,11 +42,15 @@ var (
 		0: "SCAN_PHASE_NONE",
 		1: "SCAN_PHASE_FILLING",
 		2: "SCAN_PHASE_COMPLETE",
+		3: "SCAN_PHASE_UPDATING",
+		4: "SCAN_PHASE_UPDATED",
 	}
 	ScanPhase_value = map[string]int32{
 		"SCAN_PHASE_NONE":     0,
 		"SCAN_PHASE_FILLING":  1,
 		"SCAN_PHASE_COMPLETE": 2,
+		"SCAN_PHASE_UPDATING": 3,
+		"SCAN_PHASE_UPDATED":  4,
 	}
 )
 
@@ -1222,11 +1230,13 @@ const file_fedstore_v1_index_proto_rawDesc = "" +
 	"read_index\x18\x04 \x01(\x04R\treadIndex\"_\n" +
 	"\x0fIndexLinkRecord\x12/\n" +
 	"\x06target\x18\x01 \x01(\v2\x17.fedstore.v1.LinkTargetR\x06target\x12\x1b\n" +
-	"\tlog_index\x18\x02 \x01(\x04R\blogIndex*Q\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex*\x82\x01\n" +
 	"\tScanPhase\x12\x13\n" +
 	"\x0fSCAN_PHASE_NONE\x10\x00\x12\x16\n" +
 	"\x12SCAN_PHASE_FILLING\x10\x01\x12\x17\n" +
-	"\x13SCAN_PHASE_COMPLETE\x10\x02*s\n" +
+	"\x13SCAN_PHASE_COMPLETE\x10\x02\x12\x17\n" +
+	"\x13SCAN_PHASE_UPDATING\x10\x03\x12\x16\n" +
+	"\x12SCAN_PHASE_UPDATED\x10\x04*s\n" +
 	"\vPendingScan\x12\x15\n" +
 	"\x11PENDING_SCAN_NONE\x10\x00\x12\x18\n" +
 	"\x14PENDING_SCAN_CREATED\x10\x01\x12\x19\n" +

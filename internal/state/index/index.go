@@ -17,7 +17,7 @@ import (
 
 // Key prefixes. Integers are 8 bytes, big-endian.
 const (
-	prefixDeletionIndex = 'D' // collection ID -> the varint of GetDeletionIndex
+	prefixDeletionIndex = 'D' // collection ID -> varint, a Deletion
 	prefixPendingScan   = 'S' // collection ID -> varint, a PendingScan
 	prefixEntry         = 'e' // collection ID, path -> packed version
 	prefixLastHash      = 'h' // collection ID, path -> hash

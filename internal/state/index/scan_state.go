@@ -45,9 +45,38 @@ func getFillingReason(incarnation uint64) pb.PendingScan {
 	return pb.PendingScan_PENDING_SCAN_EMPTIED
 }
 
-// GetDeletionIndex returns the log index of the last batch that deleted a path of collectionID, or 0.
-func GetDeletionIndex(reader kv.Reader, collectionID uint64) (uint64, error) {
-	return getVarint(reader, prefixDeletionIndex, collectionID)
+// Deletion describes the last batch that deleted a path of a collection. It is stored as twice LogIndex, plus 1 for IsOpen.
+type Deletion struct {
+	// LogIndex is 0 if there was none.
+	LogIndex uint64
+	// IsOpen is set until the scan of that batch has ended. A scan deletes the old paths of renamed files before it adds the new ones.
+	IsOpen bool
+}
+
+// GetDeletion returns the last deletion in collectionID.
+func GetDeletion(reader kv.Reader, collectionID uint64) (Deletion, error) {
+	number, err := getVarint(reader, prefixDeletionIndex, collectionID)
+	return Deletion{LogIndex: number >> 1, IsOpen: number&1 != 0}, err
+}
+
+func recordDeletion(tx kv.Writer, entry kv.LogEntry, changes *pb.IndexChanges, hasDeletion bool) error {
+	phase := changes.ScanPhase
+	endsScan := phase == pb.ScanPhase_SCAN_PHASE_UPDATED || phase == pb.ScanPhase_SCAN_PHASE_COMPLETE
+	if entry.Version < version.V5 || !hasDeletion && !endsScan {
+		return nil
+	}
+	last, err := GetDeletion(tx, changes.CollectionId)
+	if err != nil || !hasDeletion && !last.IsOpen {
+		return err
+	}
+	number := last.LogIndex << 1
+	if hasDeletion {
+		number = entry.Index << 1
+	}
+	if phase == pb.ScanPhase_SCAN_PHASE_UPDATING {
+		number |= 1
+	}
+	return tx.Set(makeKey(prefixDeletionIndex, changes.CollectionId), binary.AppendUvarint(nil, number))
 }
 
 // requireScan records reason unless a higher one is pending.
@@ -62,11 +91,8 @@ func requireScan(tx kv.Writer, entry kv.LogEntry, collectionID uint64, reason pb
 }
 
 // recordScanState follows the application of changes.
-func recordScanState(tx kv.Writer, entry kv.LogEntry, changes *pb.IndexChanges, hasDeletion bool) (err error) {
-	id := changes.CollectionId
-	if hasDeletion && entry.Version >= version.V5 {
-		err = tx.Set(makeKey(prefixDeletionIndex, id), binary.AppendUvarint(nil, entry.Index))
-	}
+func recordScanState(tx kv.Writer, entry kv.LogEntry, changes *pb.IndexChanges, hasDeletion bool) error {
+	id, err := changes.CollectionId, recordDeletion(tx, entry, changes, hasDeletion)
 	switch changes.ScanPhase {
 	case pb.ScanPhase_SCAN_PHASE_COMPLETE:
 		return errors.Join(err, tx.Delete(makeKey(prefixPendingScan, id)))

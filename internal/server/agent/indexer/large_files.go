@@ -38,6 +38,7 @@ func (u *Updater) RunCommand(ctx context.Context, update func(*collections.Epoch
 	if !errors.Is(err, errLargeFiles) {
 		return 0, err
 	}
+	defer u.resumeOpenCommand()
 	hashedBytes = u.hashLargeFiles(ctx, large.targets)
 	u.InterruptMonitor()
 	return hashedBytes, u.RunExclusive(ctx, func(current *collections.Epoch) error { return update(current, nil) })

@@ -2,6 +2,7 @@ package indexer
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -11,6 +12,7 @@ import (
 )
 
 // The cores refuse listings of an index that is new, emptied or restored, until a batch reports the end of a whole scan.
+// They also refuse mirrors from a deletion until a batch reports the end of its scan.
 
 const (
 	// pendingScanRetryDelay follows a scheduled scan that a suspension has refused, or a command has interrupted.
@@ -31,16 +33,57 @@ func getIndexIdentity(update Update) indexIdentity {
 
 func coversCollection(targets map[string]scan.Scope) bool { return targets[""]&scan.ScopeSubtree != 0 }
 
-// mayCompletePendingScan reports whether the end of update must be reported to the index. It requires the lock.
-func (u *Updater) mayCompletePendingScan(update Update) bool {
-	return coversCollection(update.Targets) && (update.IsIndexEmpty || u.completedScan != getIndexIdentity(update))
+// endUpdate commits the last batch of update, whose scan has returned scanErr. It requires the lock.
+func (u *Updater) endUpdate(ctx context.Context, update Update, batches *batcher, scanErr error) (position *pb.Position, err error) {
+	isCommand, isWhole := !update.Job.IsBackground, coversCollection(update.Targets)
+	u.hasOpenDeletion = batches.hasDeletions() || u.hasOpenDeletion
+	phase := pb.ScanPhase_SCAN_PHASE_NONE
+	switch {
+	case scanErr != nil:
+	case isWhole && (update.IsIndexEmpty || u.completedScan != getIndexIdentity(update)):
+		phase = pb.ScanPhase_SCAN_PHASE_COMPLETE
+	case u.hasOpenDeletion && (isCommand || isWhole || !u.hasOpenCommand.Load()):
+		phase = pb.ScanPhase_SCAN_PHASE_UPDATED
+	}
+	if err = batches.sendLastBatch(ctx, phase); err == nil {
+		position, err = update.Epoch.Session.Flush(ctx)
+	}
+	switch {
+	case err == nil && phase != pb.ScanPhase_SCAN_PHASE_NONE:
+		u.hasOpenDeletion = false
+		u.hasOpenCommand.Store(false)
+		if isWhole {
+			u.completedScan = getIndexIdentity(update)
+		}
+	case isCommand && u.hasOpenDeletion:
+		if u.hasOpenCommand.Store(true); !errors.Is(scanErr, errLargeFiles) {
+			u.resumeOpenCommand()
+		}
+	}
+	return position, err
 }
 
-// sendCompletion is sendPending for the last batch of a whole scan, which may be empty.
-func (b *batcher) sendCompletion(ctx context.Context) error {
+// resumeOpenCommand leaves the rest of a failed command's scan, for which mirrors wait, to the monitor.
+func (u *Updater) resumeOpenCommand() {
+	if u.hasOpenCommand.Load() {
+		u.Indexer.RescanCollection(u.Name)
+	}
+}
+
+func (b *batcher) hasDeletions() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.scanPhase = pb.ScanPhase_SCAN_PHASE_COMPLETE
+	return b.hasDeletion
+}
+
+// sendLastBatch is sendPending, but sends even an empty batch to report a phase.
+func (b *batcher) sendLastBatch(ctx context.Context, phase pb.ScanPhase) error {
+	if phase == pb.ScanPhase_SCAN_PHASE_NONE {
+		return b.sendPending(ctx)
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.scanPhase = phase
 	return b.sendBatch(ctx)
 }
 
@@ -52,7 +95,7 @@ func (m *monitor) runPendingScan(ctx context.Context) error {
 		&pb.GetNameRequest{Name: m.Name, Consistency: &pb.Consistency{Linearizable: true}, ChecksScan: true})
 	if errcode.IsRefusal(err) {
 		return nil // The scheduled scan finds the transfer or the suspension.
-	} else if !info.GetAwaitsScan() {
+	} else if err != nil || !info.GetAwaitsScan() && !m.hasOpenCommand.Load() {
 		return errcode.FromRPC(err)
 	}
 	ctx, cancel := context.WithCancel(ctx)

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -71,6 +72,10 @@ type Updater struct {
 	monitor *monitor
 	// completedScan identifies the index for which a batch has reported the end of a whole scan. lock guards it.
 	completedScan indexIdentity
+	// hasOpenDeletion is set from a batch with a deletion until one reports the end of a scan. lock guards it.
+	hasOpenDeletion bool
+	// hasOpenCommand is set if a command has left hasOpenDeletion set. The end of a round, which has other paths, then does not count.
+	hasOpenCommand atomic.Bool
 }
 
 // Update describes a scan whose differences go to the index.
@@ -258,7 +263,7 @@ func (u *Updater) UpdateIndex(ctx context.Context, update Update) (*pb.Position,
 	}
 	session := update.Epoch.Session
 	batches := &batcher{updater: u, epoch: update.Epoch, collection: update.Collection, confirmation: update.Confirmation}
-	if update.IsIndexEmpty {
+	if batches.scanPhase = pb.ScanPhase_SCAN_PHASE_UPDATING; update.IsIndexEmpty {
 		batches.scanPhase = pb.ScanPhase_SCAN_PHASE_FILLING
 	}
 	job.Submit = func(ctx context.Context, changes []statcache.Change) error {
@@ -287,20 +292,9 @@ func (u *Updater) UpdateIndex(ctx context.Context, update Update) (*pb.Position,
 	if scanErr == nil && update.LargeFiles != nil && !update.LargeFiles.isEmpty() {
 		scanErr = errLargeFiles
 	}
-	sendLast := batches.sendPending
-	completesScan := scanErr == nil && u.mayCompletePendingScan(update)
-	if completesScan {
-		sendLast = batches.sendCompletion
-	}
-	if err := sendLast(ctx); err != nil {
-		return nil, err
-	}
-	position, err := session.Flush(ctx)
+	position, err := u.endUpdate(ctx, update, batches, scanErr)
 	if err != nil {
 		return nil, err
-	}
-	if completesScan {
-		u.completedScan = getIndexIdentity(update)
 	}
 	return position, scanErr
 }
@@ -335,7 +329,8 @@ type batcher struct {
 	// changes is the content of builder, for the cache.
 	changes []statcache.Change
 	// scanPhase is that of the next batch.
-	scanPhase pb.ScanPhase
+	scanPhase   pb.ScanPhase
+	hasDeletion bool
 	// err is the first error of Send, after which changes have been lost.
 	err error
 }
@@ -346,6 +341,7 @@ func (b *batcher) submitChanges(ctx context.Context, changes []statcache.Change)
 	for _, change := range changes {
 		if change.Record == nil {
 			b.builder.AddDeletion([]byte(change.Path))
+			b.hasDeletion = true
 		} else {
 			file := change.Record.ToFileVersion(change.Path)
 			b.builder.AddFile(file)

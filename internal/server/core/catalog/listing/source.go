@@ -2,6 +2,7 @@ package listing
 
 import (
 	"context"
+	"errors"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -14,14 +15,20 @@ import (
 // The end of a listing claims that the collection has no further file. This file has the conditions of that claim: all
 // pages are of one publication in one history, and a scan has filled its index.
 
+const scanRemedy = "wait for its agent, or have its owner run 'fedstore publish'"
+
 // pinCollection sets q.Version.Collection at the first page, and later fails if a restore or an unpublication has followed that.
 func (q *Query) pinCollection(core *view.Core, collection *pb.Collection) error {
 	accessIndex, expected := core.Replica.GetAppliedIndex(raftgroup.Access), q.Version.Collection
 	switch {
 	case expected == nil:
-		deletionIndex, err := getDeletionIndex(core, collection)
+		deletion, err := getDeletion(core, collection)
+		if deletion.IsOpen && q.isForMirror() {
+			return errcode.New(errcode.Unavailable, "a scan of collection %q has deleted paths, and may have yet to add them under "+
+				"new names: %s", collection.Name, scanRemedy)
+		}
 		q.Version.Collection = &pb.CollectionVersion{
-			Id: collection.Id, Incarnation: collection.Incarnation, AccessIndex: accessIndex, DeletionIndex: deletionIndex,
+			Id: collection.Id, Incarnation: collection.Incarnation, AccessIndex: accessIndex, DeletionIndex: deletion.LogIndex,
 		}
 		return err
 	case expected.Id != collection.Id || !raftgroup.IsSameHistory(expected.AccessIndex, accessIndex):
@@ -35,21 +42,26 @@ func (q *Query) pinCollection(core *view.Core, collection *pb.Collection) error 
 	return errcode.New(errcode.VersionChanged, "collection %q was unpublished while it was read", collection.Name)
 }
 
-// getDeletionIndex returns pb.CollectionVersion.deletion_index.
-func getDeletionIndex(core *view.Core, collection *pb.Collection) (uint64, error) {
+// isForMirror reports whether q, a query of a collection, reads the current files for `fetch --mirror`.
+func (q *Query) isForMirror() bool {
+	return q.requiresScannedIndex && q.includeExtents && !q.SelectsSnapshot()
+}
+
+// getDeletion takes any entry of a shard before version.V5 for a deletion.
+func getDeletion(core *view.Core, collection *pb.Collection) (index.Deletion, error) {
 	if group := raftgroup.GetIndexID(collection.Shard); core.Replica.GetVersion(group) < version.V5 {
-		return core.Replica.GetAppliedIndex(group), nil
+		return index.Deletion{LogIndex: core.Replica.GetAppliedIndex(group)}, nil
 	}
-	return index.GetDeletionIndex(core.GetShardReader(collection), collection.Id)
+	return index.GetDeletion(core.GetShardReader(collection), collection.Id)
 }
 
 // mayMissRenames reports whether the collection of a query for a mirror may have lost an entry since the first page.
 func (q *Query) mayMissRenames(core *view.Core, resolved *view.Resolution) (bool, error) {
-	if !q.requiresScannedIndex || resolved.Project != nil || q.SelectsSnapshot() {
+	if resolved.Project != nil || !q.isForMirror() {
 		return false, nil
 	}
-	deletionIndex, err := getDeletionIndex(core, resolved.Collection)
-	return deletionIndex != q.Version.Collection.DeletionIndex, err
+	deletion, err := getDeletion(core, resolved.Collection)
+	return deletion.LogIndex != q.Version.Collection.DeletionIndex, err
 }
 
 // requirePublished fails if q selects the current files of an unpublished collection. An agent lists the index itself.
@@ -84,16 +96,15 @@ func (q *Query) requireWholeIndex(core *view.Core, resolved *view.Resolution) er
 		return nil
 	}
 	pending, err := index.FindPendingScan(core.GetShardReader(collection), collection)
-	const remedy = "wait for its agent, or have its owner run 'fedstore publish'"
 	switch {
 	case err != nil:
 		return err
 	case pending == pb.PendingScan_PENDING_SCAN_EMPTIED:
-		return errcode.New(errcode.Unavailable, "collection %q has not been scanned since it was published again: %s", collection.Name, remedy)
+		return errcode.New(errcode.Unavailable, "collection %q has not been scanned since it was published again: %s", collection.Name, scanRemedy)
 	case !q.requiresScannedIndex:
 		return nil // Its origin may be gone for good, and its files must still be found.
 	case pending == pb.PendingScan_PENDING_SCAN_CREATED:
-		return errcode.New(errcode.Unavailable, "the first scan of collection %q has not ended: %s", collection.Name, remedy)
+		return errcode.New(errcode.Unavailable, "the first scan of collection %q has not ended: %s", collection.Name, scanRemedy)
 	case pending == pb.PendingScan_PENDING_SCAN_RESTORED:
 		return errcode.New(errcode.Unavailable, "collection %q has not been scanned since the metadata was restored, so its index may "+
 			"be outdated: have its owner run 'fedstore restore confirm' and 'fedstore publish', or use 'fedstore fetch' without --mirror",
@@ -108,7 +119,8 @@ func hasPendingScan(ctx context.Context, r *view.Request, collection *pb.Collect
 		return false, err
 	}
 	pending, err := index.FindPendingScan(r.GetShardReader(collection), collection)
-	return pending != pb.PendingScan_PENDING_SCAN_NONE, err
+	deletion, deletionErr := getDeletion(r.Core, collection)
+	return pending != pb.PendingScan_PENDING_SCAN_NONE || deletion.IsOpen, errors.Join(err, deletionErr)
 }
 
 // readCheckedPage is ReadPage for a reader that takes the last page for the end of the name.

@@ -101,3 +101,18 @@ func TestMirrorLearnsOfADeletionDuringItsListing(t *testing.T) {
 		require.Equal(t, deletesFile, mayMissRenames)
 	}
 }
+
+func TestMirrorWaitsForTheScanThatRenamesAFile(t *testing.T) {
+	f := catalogtest.NewFixture(t)
+	id, request := publishTwoPages(f), &pb.ResolveFetchRequest{Name: "data", RequiresScannedIndex: true}
+	for _, batch := range []*pb.ChangeBatch{{DeletedPaths: [][]byte{[]byte("z")}}, {Files: []*pb.FileVersion{catalogtest.NewFile(id, "a", 1)}}} {
+		batch.CollectionId, batch.ScanPhase = id, pb.ScanPhase_SCAN_PHASE_UPDATING.Enum()
+		f.PublishBatches(batch)
+		_, err := f.ResolveFetch(catalogtest.Alice, request)
+		catalogtest.RequireCode(t, errcode.Unavailable, err)
+	}
+	f.RequireListing(catalogtest.Alice, &pb.ListRequest{Name: "data", Path: []byte("a"), RequiresScannedIndex: true}, "a=1")
+	f.PublishBatches(&pb.ChangeBatch{CollectionId: id, ScanPhase: pb.ScanPhase_SCAN_PHASE_UPDATED.Enum()})
+	_, err := f.ResolveFetch(catalogtest.Alice, request)
+	require.NoError(t, err)
+}
