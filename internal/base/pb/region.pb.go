@@ -929,6 +929,52 @@ func (x *ListRegionRulesResponse) GetNextPath() []byte {
 	return nil
 }
 
+// AgentRuleInodes is an agent's record of the files and directories that it has seen at the paths of a collection's rules.
+type AgentRuleInodes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The entries of one path are in the order of their observation.
+	Entries       []*AgentRuleInodes_Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgentRuleInodes) Reset() {
+	*x = AgentRuleInodes{}
+	mi := &file_fedstore_v1_region_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgentRuleInodes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgentRuleInodes) ProtoMessage() {}
+
+func (x *AgentRuleInodes) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_region_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgentRuleInodes.ProtoReflect.Descriptor instead.
+func (*AgentRuleInodes) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_region_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *AgentRuleInodes) GetEntries() []*AgentRuleInodes_Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 type ResolveRegionsRequest_File struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -939,7 +985,7 @@ type ResolveRegionsRequest_File struct {
 
 func (x *ResolveRegionsRequest_File) Reset() {
 	*x = ResolveRegionsRequest_File{}
-	mi := &file_fedstore_v1_region_proto_msgTypes[12]
+	mi := &file_fedstore_v1_region_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +997,7 @@ func (x *ResolveRegionsRequest_File) String() string {
 func (*ResolveRegionsRequest_File) ProtoMessage() {}
 
 func (x *ResolveRegionsRequest_File) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_region_proto_msgTypes[12]
+	mi := &file_fedstore_v1_region_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1038,7 @@ type ResolveRegionsResponse_Store struct {
 
 func (x *ResolveRegionsResponse_Store) Reset() {
 	*x = ResolveRegionsResponse_Store{}
-	mi := &file_fedstore_v1_region_proto_msgTypes[13]
+	mi := &file_fedstore_v1_region_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1050,7 @@ func (x *ResolveRegionsResponse_Store) String() string {
 func (*ResolveRegionsResponse_Store) ProtoMessage() {}
 
 func (x *ResolveRegionsResponse_Store) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_region_proto_msgTypes[13]
+	mi := &file_fedstore_v1_region_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1097,7 @@ type ListRegionRulesResponse_PathRule struct {
 
 func (x *ListRegionRulesResponse_PathRule) Reset() {
 	*x = ListRegionRulesResponse_PathRule{}
-	mi := &file_fedstore_v1_region_proto_msgTypes[14]
+	mi := &file_fedstore_v1_region_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1109,7 @@ func (x *ListRegionRulesResponse_PathRule) String() string {
 func (*ListRegionRulesResponse_PathRule) ProtoMessage() {}
 
 func (x *ListRegionRulesResponse_PathRule) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_region_proto_msgTypes[14]
+	mi := &file_fedstore_v1_region_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,6 +1137,76 @@ func (x *ListRegionRulesResponse_PathRule) GetRule() *RegionRule {
 		return x.Rule
 	}
 	return nil
+}
+
+type AgentRuleInodes_Entry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Inode uint64                 `protobuf:"varint,2,opt,name=inode,proto3" json:"inode,omitempty"`
+	// 0 if the file system reports none.
+	BirthNs int64 `protobuf:"varint,3,opt,name=birth_ns,json=birthNs,proto3" json:"birth_ns,omitempty"`
+	// While the stat cache has this ctime for path, the entry is current.
+	CtimeNs       int64 `protobuf:"varint,4,opt,name=ctime_ns,json=ctimeNs,proto3" json:"ctime_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgentRuleInodes_Entry) Reset() {
+	*x = AgentRuleInodes_Entry{}
+	mi := &file_fedstore_v1_region_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgentRuleInodes_Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgentRuleInodes_Entry) ProtoMessage() {}
+
+func (x *AgentRuleInodes_Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_region_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgentRuleInodes_Entry.ProtoReflect.Descriptor instead.
+func (*AgentRuleInodes_Entry) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_region_proto_rawDescGZIP(), []int{12, 0}
+}
+
+func (x *AgentRuleInodes_Entry) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *AgentRuleInodes_Entry) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *AgentRuleInodes_Entry) GetBirthNs() int64 {
+	if x != nil {
+		return x.BirthNs
+	}
+	return 0
+}
+
+func (x *AgentRuleInodes_Entry) GetCtimeNs() int64 {
+	if x != nil {
+		return x.CtimeNs
+	}
+	return 0
 }
 
 var File_fedstore_v1_region_proto protoreflect.FileDescriptor
@@ -1172,7 +1288,14 @@ const file_fedstore_v1_region_proto_rawDesc = "" +
 	"\tnext_path\x18\x02 \x01(\fR\bnextPath\x1aK\n" +
 	"\bPathRule\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12+\n" +
-	"\x04rule\x18\x02 \x01(\v2\x17.fedstore.v1.RegionRuleR\x04rule*`\n" +
+	"\x04rule\x18\x02 \x01(\v2\x17.fedstore.v1.RegionRuleR\x04rule\"\xb8\x01\n" +
+	"\x0fAgentRuleInodes\x12<\n" +
+	"\aentries\x18\x01 \x03(\v2\".fedstore.v1.AgentRuleInodes.EntryR\aentries\x1ag\n" +
+	"\x05Entry\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
+	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x19\n" +
+	"\bbirth_ns\x18\x03 \x01(\x03R\abirthNs\x12\x19\n" +
+	"\bctime_ns\x18\x04 \x01(\x03R\actimeNs*`\n" +
 	"\rNarrowingStep\x12\x18\n" +
 	"\x14NARROWING_STEP_BEGIN\x10\x00\x12\x1a\n" +
 	"\x16NARROWING_STEP_CONFIRM\x10\x01\x12\x19\n" +
@@ -1195,7 +1318,7 @@ func file_fedstore_v1_region_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_region_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_region_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_fedstore_v1_region_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_fedstore_v1_region_proto_goTypes = []any{
 	(NarrowingStep)(0),                       // 0: fedstore.v1.NarrowingStep
 	(*CollectionRegions)(nil),                // 1: fedstore.v1.CollectionRegions
@@ -1210,33 +1333,36 @@ var file_fedstore_v1_region_proto_goTypes = []any{
 	(*ResolveRegionsResponse)(nil),           // 10: fedstore.v1.ResolveRegionsResponse
 	(*ListRegionRulesRequest)(nil),           // 11: fedstore.v1.ListRegionRulesRequest
 	(*ListRegionRulesResponse)(nil),          // 12: fedstore.v1.ListRegionRulesResponse
-	(*ResolveRegionsRequest_File)(nil),       // 13: fedstore.v1.ResolveRegionsRequest.File
-	(*ResolveRegionsResponse_Store)(nil),     // 14: fedstore.v1.ResolveRegionsResponse.Store
-	(*ListRegionRulesResponse_PathRule)(nil), // 15: fedstore.v1.ListRegionRulesResponse.PathRule
-	(*Subject)(nil),                          // 16: fedstore.v1.Subject
-	(*FileVersion)(nil),                      // 17: fedstore.v1.FileVersion
+	(*AgentRuleInodes)(nil),                  // 13: fedstore.v1.AgentRuleInodes
+	(*ResolveRegionsRequest_File)(nil),       // 14: fedstore.v1.ResolveRegionsRequest.File
+	(*ResolveRegionsResponse_Store)(nil),     // 15: fedstore.v1.ResolveRegionsResponse.Store
+	(*ListRegionRulesResponse_PathRule)(nil), // 16: fedstore.v1.ListRegionRulesResponse.PathRule
+	(*AgentRuleInodes_Entry)(nil),            // 17: fedstore.v1.AgentRuleInodes.Entry
+	(*Subject)(nil),                          // 18: fedstore.v1.Subject
+	(*FileVersion)(nil),                      // 19: fedstore.v1.FileVersion
 }
 var file_fedstore_v1_region_proto_depIdxs = []int32{
 	3,  // 0: fedstore.v1.StripeSummary.paths:type_name -> fedstore.v1.PathRange
 	0,  // 1: fedstore.v1.NarrowRegionCommand.step:type_name -> fedstore.v1.NarrowingStep
 	0,  // 2: fedstore.v1.NarrowRegionRequest.step:type_name -> fedstore.v1.NarrowingStep
-	16, // 3: fedstore.v1.NarrowRegionRequest.subject:type_name -> fedstore.v1.Subject
-	17, // 4: fedstore.v1.NarrowRegionResponse.shared_files:type_name -> fedstore.v1.FileVersion
-	13, // 5: fedstore.v1.ResolveRegionsRequest.files:type_name -> fedstore.v1.ResolveRegionsRequest.File
-	14, // 6: fedstore.v1.ResolveRegionsResponse.stores:type_name -> fedstore.v1.ResolveRegionsResponse.Store
-	15, // 7: fedstore.v1.ListRegionRulesResponse.rules:type_name -> fedstore.v1.ListRegionRulesResponse.PathRule
-	2,  // 8: fedstore.v1.ListRegionRulesResponse.PathRule.rule:type_name -> fedstore.v1.RegionRule
-	9,  // 9: fedstore.v1.Regions.ResolveRegions:input_type -> fedstore.v1.ResolveRegionsRequest
-	11, // 10: fedstore.v1.Regions.ListRegionRules:input_type -> fedstore.v1.ListRegionRulesRequest
-	7,  // 11: fedstore.v1.Regions.NarrowRegion:input_type -> fedstore.v1.NarrowRegionRequest
-	10, // 12: fedstore.v1.Regions.ResolveRegions:output_type -> fedstore.v1.ResolveRegionsResponse
-	12, // 13: fedstore.v1.Regions.ListRegionRules:output_type -> fedstore.v1.ListRegionRulesResponse
-	8,  // 14: fedstore.v1.Regions.NarrowRegion:output_type -> fedstore.v1.NarrowRegionResponse
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	18, // 3: fedstore.v1.NarrowRegionRequest.subject:type_name -> fedstore.v1.Subject
+	19, // 4: fedstore.v1.NarrowRegionResponse.shared_files:type_name -> fedstore.v1.FileVersion
+	14, // 5: fedstore.v1.ResolveRegionsRequest.files:type_name -> fedstore.v1.ResolveRegionsRequest.File
+	15, // 6: fedstore.v1.ResolveRegionsResponse.stores:type_name -> fedstore.v1.ResolveRegionsResponse.Store
+	16, // 7: fedstore.v1.ListRegionRulesResponse.rules:type_name -> fedstore.v1.ListRegionRulesResponse.PathRule
+	17, // 8: fedstore.v1.AgentRuleInodes.entries:type_name -> fedstore.v1.AgentRuleInodes.Entry
+	2,  // 9: fedstore.v1.ListRegionRulesResponse.PathRule.rule:type_name -> fedstore.v1.RegionRule
+	9,  // 10: fedstore.v1.Regions.ResolveRegions:input_type -> fedstore.v1.ResolveRegionsRequest
+	11, // 11: fedstore.v1.Regions.ListRegionRules:input_type -> fedstore.v1.ListRegionRulesRequest
+	7,  // 12: fedstore.v1.Regions.NarrowRegion:input_type -> fedstore.v1.NarrowRegionRequest
+	10, // 13: fedstore.v1.Regions.ResolveRegions:output_type -> fedstore.v1.ResolveRegionsResponse
+	12, // 14: fedstore.v1.Regions.ListRegionRules:output_type -> fedstore.v1.ListRegionRulesResponse
+	8,  // 15: fedstore.v1.Regions.NarrowRegion:output_type -> fedstore.v1.NarrowRegionResponse
+	13, // [13:16] is the sub-list for method output_type
+	10, // [10:13] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_region_proto_init() }
@@ -1252,7 +1378,7 @@ func file_fedstore_v1_region_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_region_proto_rawDesc), len(file_fedstore_v1_region_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
