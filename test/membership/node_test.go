@@ -68,3 +68,21 @@ func TestFurtherStoreAndGateway(t *testing.T) {
 	}
 	requireRestorable(t, federation, "site01", "after-resharing", files)
 }
+
+func TestFirstGatewayKeepsItsRoleWhileTheKeyNeedsItsShare(t *testing.T) {
+	t.Parallel()
+	federation := simtest.Start(t, sim.NewTopology(5))
+	files := shareDataset(t, federation)
+	change := []string{"site", "set", "site01", "--gateway-address", addNode(t, federation, "gateway", "7501")}
+	require.NoError(t, federation.KillTarget(t.Context(), "site05-gateway"))
+	refusal := federation.RequireExit(t, 4, federation.GetAdminProfile("site01"), append(change, "--timeout", "10s")...)
+	require.Contains(t, string(refusal.Stderr), "needs its share")
+
+	require.NoError(t, federation.StartTarget(t.Context(), "site05-gateway"))
+	federation.RunAsAdmin(t, "site01", change...)
+	// With a threshold of 2, the read needs the share that the command has waited for.
+	for _, site := range []string{"site01", "site02", "site03", "site04"} {
+		require.NoError(t, federation.KillTarget(t.Context(), site+"-gateway"))
+	}
+	require.Equal(t, files["large"], federation.RunAsUser(t, "site01", "cat", "data:large", "--source", "durable").Stdout)
+}

@@ -117,7 +117,7 @@ func countUsedDisks(store *pb.StorageStore, match func(*pb.StorageDisk) bool) in
 
 // mayHaveUnreadableGroups selects the stores that determine the margins.
 func mayHaveUnreadableGroups(site *pb.StorageSite, store *pb.StorageStore) bool {
-	return !placement.IsStoreOnline(site, store) || store.DamagedGroupCount > 0 || countUsedDisks(store, (*pb.StorageDisk).GetFailed) > 1
+	return !placement.IsStoreOnline(site, store) || stripestate.MayHaveDamagedGroups(store)
 }
 
 // mayNeedRebuild reports whether getRepairAction can return actionRebuild for a group of store at margin.

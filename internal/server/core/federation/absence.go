@@ -32,14 +32,14 @@ func (s *service) isSiteSilent(ctx context.Context, site *pb.Site) bool {
 	return current.isSilent(site)
 }
 
-// listUnrepairedSites returns the sites that still have groups in a store that is down or lost, or at a lost site.
+// listUnrepairedSites returns the sites that still have groups in a store that is down, lost or damaged, or at a lost site.
 // Only stripes with a group at bookingSite count, since its absence lowers the margin of no others.
 func listUnrepairedSites(sites []*pb.StorageSite, bookingSite *pb.StorageSite) (names []string) {
 	for _, site := range sites {
 		if slices.ContainsFunc(site.Stores, func(store *pb.StorageStore) bool {
 			isDown := store.Down && site.State != pb.SiteState_SITE_STATE_AWAY
 			isLost := site.State == pb.SiteState_SITE_STATE_LOST || placement.IsStoreLost(store)
-			return (isDown || isLost) && slices.ContainsFunc(bookingSite.GetStores(), func(own *pb.StorageStore) bool {
+			return (isDown || isLost || stripestate.MayHaveDamagedGroups(store)) && slices.ContainsFunc(bookingSite.GetStores(), func(own *pb.StorageStore) bool {
 				return stripestate.GetSharedStripeCount(store, own) > 0
 			})
 		}) {

@@ -29,6 +29,12 @@ func TestUnrepairedSitesShareAStripeWithTheBookingSite(t *testing.T) {
 	require.Equal(t, []string{"down"}, listUnrepairedSites(sites, sites[1]))
 	require.Empty(t, listUnrepairedSites(sites, sites[2]))
 	require.Empty(t, listUnrepairedSites(sites, nil))
+
+	store, failed := sites[0].Stores[0], &pb.StorageDisk{Failed: true, UsedBytes: 1}
+	store.Down, store.Disks = false, []*pb.StorageDisk{failed, {}}
+	require.Empty(t, listUnrepairedSites(sites, sites[1]), "local parity covers one disk")
+	store.Disks = append(store.Disks, failed)
+	require.Equal(t, []string{"down"}, listUnrepairedSites(sites, sites[1]))
 }
 
 func TestSiteTableOfABookingNeedsTheLeaderOfDurability(t *testing.T) {

@@ -3,6 +3,7 @@ package federation
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -269,15 +270,24 @@ func (s *service) UpdateSite(ctx context.Context, request *pb.UpdateSiteRequest)
 	}
 	if len(addresses) > 0 && request.Site == admin.Site { // Apply refuses a change of another site.
 		registry, err := s.getCurrentRegistry(ctx)
+		site := membership.FindSite(registry, admin.Site)
 		if err == nil {
-			err = s.checkNewAddresses(ctx, membership.FindSite(registry, admin.Site), request)
+			err = s.checkNewAddresses(ctx, site, request)
+		}
+		if err == nil && len(request.GatewayAddresses) > 0 && slices.Index(site.GetGatewayAddresses(), request.GatewayAddresses[0]) != 0 {
+			err = s.checkFirstGatewayChange(ctx, registry, admin.Site)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
+	setsFirstGateway := len(request.GatewayAddresses) > 0 && !request.IsAddingGateway
 	request.IsAddingGateway = false
-	return proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_UpdateSite{UpdateSite: request}}, &pb.SiteRegistry{})
+	registry, err := proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_UpdateSite{UpdateSite: request}}, &pb.SiteRegistry{})
+	if err == nil && setsFirstGateway {
+		err = s.waitForShares(ctx, registry, admin.Site)
+	}
+	return registry, err
 }
 
 func (s *service) BookAbsence(ctx context.Context, request *pb.BookAbsenceRequest) (*pb.SiteRegistry, error) {

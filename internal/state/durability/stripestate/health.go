@@ -138,6 +138,17 @@ func EstimateStripeCounts(reader kv.Reader, table *keyspace.SiteTable) (*pb.Stri
 	return counts, nil
 }
 
+// MayHaveDamagedGroups reports whether a group in store may have lost more than its local parity can rebuild.
+func MayHaveDamagedGroups(store *pb.StorageStore) bool {
+	failedCount := 0
+	for _, disk := range store.Disks {
+		if disk.Failed && disk.UsedBytes > 0 {
+			failedCount++
+		}
+	}
+	return store.DamagedGroupCount > 0 || failedCount > 1
+}
+
 // isImpaired reports whether some fragment in store may be unavailable.
 func isImpaired(site *pb.StorageSite, store *pb.StorageStore) bool {
 	return !placement.IsStoreOnline(site, store) || store.DamagedGroupCount > 0 || HasUnconfirmedDisk(store) ||
