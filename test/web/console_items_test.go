@@ -82,6 +82,9 @@ func TestConsoleDeletesAGroupAndAProject(t *testing.T) {
 			{"group", "lab", "/sharing/group:lab", "site03"}, {"project", "study", "/sharing/study", readerSite},
 		} {
 			grantee := federation.GetUserProfile(deleted.granteeSite)
+			stale := owner.openPage(t, http.StatusOK, deleted.page).getForm("Delete " + deleted.kind)
+			federation.RunAsUser(t, ownerSite, "grant", "study", "group:lab", "--expires", "1h")
+			stale.submitFields(http.StatusConflict, "confirmation", deleted.name)
 			form := owner.openPage(t, http.StatusOK, deleted.page).getForm("Delete " + deleted.kind)
 			form.submitFields(http.StatusBadRequest, "confirmation", "data")
 			federation.RequireExit(t, 0, grantee, "cat", "study:data/a")

@@ -6,7 +6,7 @@
 
 **Cause.** Neither counted lost copies.
 
-**Fix.** Totals and the list of snapshots count them. A job's link to its snapshot has no mark, and a snapshot's count omits copies of federation version 1.
+**Fix.** Totals and the list of snapshots count them, and the page of jobs marks their snapshots. A snapshot's count omits copies of federation version 1.
 
 **Cost.** While more than two sites are impaired, a list of snapshots scans the collection.
 

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 )
@@ -18,6 +20,40 @@ type jobRow struct {
 	// Class is that of the state's badge.
 	Class    string
 	IsActive bool
+	// LostCount is that of the job's last snapshot.
+	LostCount uint64
+}
+
+// A page of jobs lists the snapshots of maxSnapshotListingCount collections at once, for snapshotListingTimeout at most.
+const (
+	maxSnapshotListingCount = 8
+	snapshotListingTimeout  = 3 * time.Second
+)
+
+// addLostCounts leaves out the collections whose snapshots cannot be listed, such as those that the user has transferred.
+func (e *exchange) addLostCounts(ctx context.Context, rows []jobRow) {
+	ctx, cancel := context.WithTimeout(ctx, snapshotListingTimeout)
+	defer cancel()
+	rowsByCollection := map[string][]*jobRow{}
+	for i := range rows {
+		if row := &rows[i]; row.Result.SnapshotID != 0 {
+			rowsByCollection[row.Target.Name] = append(rowsByCollection[row.Target.Name], row)
+		}
+	}
+	var listings errgroup.Group
+	listings.SetLimit(maxSnapshotListingCount)
+	for collection, rows := range rowsByCollection {
+		listings.Go(func() error {
+			snapshots, _ := e.viewer.ListSnapshots(ctx, collection)
+			for _, row := range rows {
+				if i := slices.IndexFunc(snapshots, func(s client.Snapshot) bool { return s.ID == row.Result.SnapshotID }); i >= 0 {
+					row.LostCount = snapshots[i].LostCount
+				}
+			}
+			return nil
+		})
+	}
+	_ = listings.Wait() // No listing fails.
 }
 
 func showJobs(ctx context.Context, e *exchange) (err error) {
@@ -35,8 +71,9 @@ func showJobs(ctx context.Context, e *exchange) (err error) {
 	classes := map[string]string{"succeeded": "good", "failing": "bad", "overdue": "bad", "failed": "bad", "fenced": "warning"}
 	for _, job := range slices.Backward(jobs) {
 		isActive := slices.Contains([]string{"running", "scheduled", "failing", "overdue"}, job.State)
-		view.Rows = append(view.Rows, jobRow{job, classes[job.State], isActive})
+		view.Rows = append(view.Rows, jobRow{Job: job, Class: classes[job.State], IsActive: isActive})
 	}
+	e.addLostCounts(ctx, view.Rows)
 	return e.renderPage("jobs", "Jobs", view)
 }
 
