@@ -32,14 +32,18 @@ func newRenamedListings(f *fakeFederation) (withFirst, withLast []*pb.Entry) {
 	return slices.Concat([]*pb.Entry{first}, unchanged), slices.Concat(unchanged, []*pb.Entry{last})
 }
 
-func TestMirrorKeepsAFileThatIsRenamedDuringItsListing(t *testing.T) {
-	t.Parallel()
-	f, directory := newFakeFederation(), t.TempDir()
-	withFirst, withLast := newRenamedListings(f)
-	f.entries = withLast
+// mirrorLastPath mirrors the second result of newRenamedListings, and returns the first.
+func mirrorLastPath(t *testing.T) (f *fakeFederation, directory string, withFirst []*pb.Entry) {
+	f, directory = newFakeFederation(), t.TempDir()
+	withFirst, f.entries = newRenamedListings(f)
 	_, err := runMirror(t, f, directory)
 	require.NoError(t, err)
+	return f, directory, withFirst
+}
 
+func TestMirrorKeepsAFileThatIsRenamedDuringItsListing(t *testing.T) {
+	t.Parallel()
+	f, directory, withFirst := mirrorLastPath(t)
 	pageCount := 0
 	f.authorize = func(call string, _ *pb.FileVersion) error {
 		if call == "page" {
@@ -50,7 +54,7 @@ func TestMirrorKeepsAFileThatIsRenamedDuringItsListing(t *testing.T) {
 		}
 		return nil
 	}
-	_, err = runMirror(t, f, directory)
+	_, err := runMirror(t, f, directory)
 	require.NoError(t, err)
 	require.FileExists(t, filepath.Join(directory, "a"))
 	require.NoFileExists(t, filepath.Join(directory, "z"))
@@ -83,12 +87,7 @@ func TestMirrorOfAnEverChangingCollectionDeletesWhatEveryListingLacks(t *testing
 
 func TestMirrorKeepsTheFormerPathIfTheNewOneConflicts(t *testing.T) {
 	t.Parallel()
-	f, directory := newFakeFederation(), t.TempDir()
-	withFirst, withLast := newRenamedListings(f)
-	f.entries = withLast
-	_, err := runMirror(t, f, directory)
-	require.NoError(t, err)
-
+	f, directory, withFirst := mirrorLastPath(t)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "a"), []byte("the reader's"), 0o644))
 	f.entries = withFirst
 	counters, err := runMirror(t, f, directory)
