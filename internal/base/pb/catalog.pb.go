@@ -2315,7 +2315,9 @@ type ProjectResponse struct {
 	// The tags that keep a version which the request replaced or dropped.
 	RetainingTags []string `protobuf:"bytes,84,rep,name=retaining_tags,json=retainingTags,proto3" json:"retaining_tags,omitempty"`
 	// Explains a lack of further progress.
-	StallReason   string `protobuf:"bytes,85,opt,name=stall_reason,json=stallReason,proto3" json:"stall_reason,omitempty"`
+	StallReason string `protobuf:"bytes,85,opt,name=stall_reason,json=stallReason,proto3" json:"stall_reason,omitempty"`
+	// Identifies the paths and versions that an addition or update changes.
+	ChangeDigest  *uint64 `protobuf:"fixed64,520,opt,name=change_digest,json=changeDigest,proto3,oneof" json:"change_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2432,6 +2434,13 @@ func (x *ProjectResponse) GetStallReason() string {
 		return x.StallReason
 	}
 	return ""
+}
+
+func (x *ProjectResponse) GetChangeDigest() uint64 {
+	if x != nil && x.ChangeDigest != nil {
+		return *x.ChangeDigest
+	}
+	return 0
 }
 
 type ChangeNameRequest struct {
@@ -2772,7 +2781,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\tmirroring\x18P \x01(\v2\x1d.fedstore.v1.MirroringOptionsR\tmirroring\x12+\n" +
 	"\x11job_collection_id\x18\xca\x02 \x01(\x04R\x0fjobCollectionId\x12\x16\n" +
 	"\x06job_id\x18\xcb\x02 \x01(\x04R\x05jobIdB\x0e\n" +
-	"\f_snapshot_id\"\xe3\x04\n" +
+	"\f_snapshot_id\"\xa0\x05\n" +
 	"\x0fProjectResponse\x12.\n" +
 	"\aproject\x18\x01 \x01(\v2\x14.fedstore.v1.ProjectR\aproject\x12\x1d\n" +
 	"\n" +
@@ -2788,8 +2797,10 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"itemCounts\x12L\n" +
 	"\x15unscanned_collections\x18S \x03(\v2\x17.fedstore.v1.CollectionR\x14unscannedCollections\x12%\n" +
 	"\x0eretaining_tags\x18T \x03(\tR\rretainingTags\x12!\n" +
-	"\fstall_reason\x18U \x01(\tR\vstallReasonB\x14\n" +
-	"\x12_was_never_granted\"\x89\x01\n" +
+	"\fstall_reason\x18U \x01(\tR\vstallReason\x12)\n" +
+	"\rchange_digest\x18\x88\x04 \x01(\x06H\x01R\fchangeDigest\x88\x01\x01B\x14\n" +
+	"\x12_was_never_grantedB\x10\n" +
+	"\x0e_change_digest\"\x89\x01\n" +
 	"\x11ChangeNameRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

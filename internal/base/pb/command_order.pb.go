@@ -32,7 +32,9 @@ type CommandHeader struct {
 	// The number of times that the command has been rejected as stale.
 	StaleCount uint32 `protobuf:"varint,3,opt,name=stale_count,json=staleCount,proto3" json:"stale_count,omitempty"`
 	// Set by an agent. It can only make a core refuse the call.
-	Authority     *ProtectAuthority `protobuf:"bytes,4,opt,name=authority,proto3" json:"authority,omitempty"`
+	Authority *ProtectAuthority `protobuf:"bytes,4,opt,name=authority,proto3" json:"authority,omitempty"`
+	// The user reviewed the state at read_indexes, so the command also conflicts with changes of what they saw.
+	IsPrepared    bool `protobuf:"varint,5,opt,name=is_prepared,json=isPrepared,proto3" json:"is_prepared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,6 +95,13 @@ func (x *CommandHeader) GetAuthority() *ProtectAuthority {
 		return x.Authority
 	}
 	return nil
+}
+
+func (x *CommandHeader) GetIsPrepared() bool {
+	if x != nil {
+		return x.IsPrepared
+	}
+	return false
 }
 
 // ProtectAuthority names what a protect depends on, besides the credentials of its agent and of that agent's owner.
@@ -280,13 +289,15 @@ var File_fedstore_v1_command_order_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_command_order_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffedstore/v1/command_order.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\x8d\x02\n" +
+	"\x1ffedstore/v1/command_order.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xae\x02\n" +
 	"\rCommandHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12N\n" +
 	"\fread_indexes\x18\x02 \x03(\v2+.fedstore.v1.CommandHeader.ReadIndexesEntryR\vreadIndexes\x12\x1f\n" +
 	"\vstale_count\x18\x03 \x01(\rR\n" +
 	"staleCount\x12;\n" +
-	"\tauthority\x18\x04 \x01(\v2\x1d.fedstore.v1.ProtectAuthorityR\tauthority\x1a>\n" +
+	"\tauthority\x18\x04 \x01(\v2\x1d.fedstore.v1.ProtectAuthorityR\tauthority\x12\x1f\n" +
+	"\vis_prepared\x18\x05 \x01(\bR\n" +
+	"isPrepared\x1a>\n" +
 	"\x10ReadIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xaa\x01\n" +

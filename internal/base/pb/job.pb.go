@@ -425,7 +425,8 @@ type Job struct {
 	IsByManager bool `protobuf:"varint,13,opt,name=is_by_manager,json=isByManager,proto3" json:"is_by_manager,omitempty"`
 	// The number of collections that have a record with this ID, if there are several.
 	PartCount uint32 `protobuf:"varint,14,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
-	// An index of the access group at which a manager had that role. A later grant does not revive the job.
+	// An index of the access group at which the creator had the job's credentials and roles. Later ones do not revive the job.
+	// The cores of federation version 4 set it only for a manager.
 	AccessIndex   uint64 `protobuf:"varint,15,opt,name=access_index,json=accessIndex,proto3" json:"access_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -545,8 +545,12 @@ type MirroringOptions struct {
 	// An addition pins nothing, and only confirms the items within its paths. It overrides dry_run, which keeps a core of
 	// federation version 3 from pinning them.
 	ConfirmsWithheld bool `protobuf:"varint,200,opt,name=confirms_withheld,json=confirmsWithheld,proto3" json:"confirms_withheld,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If not 0, the change fails if it would pin an entry that was modified between this time and now.
+	ReviewTimeNs int64 `protobuf:"varint,520,opt,name=review_time_ns,json=reviewTimeNs,proto3" json:"review_time_ns,omitempty"`
+	// If set, the change fails unless it has this ProjectResponse.change_digest.
+	ExpectedChangeDigest *uint64 `protobuf:"fixed64,521,opt,name=expected_change_digest,json=expectedChangeDigest,proto3,oneof" json:"expected_change_digest,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *MirroringOptions) Reset() {
@@ -628,6 +632,20 @@ func (x *MirroringOptions) GetConfirmsWithheld() bool {
 	return false
 }
 
+func (x *MirroringOptions) GetReviewTimeNs() int64 {
+	if x != nil {
+		return x.ReviewTimeNs
+	}
+	return 0
+}
+
+func (x *MirroringOptions) GetExpectedChangeDigest() uint64 {
+	if x != nil && x.ExpectedChangeDigest != nil {
+		return *x.ExpectedChangeDigest
+	}
+	return 0
+}
+
 var File_fedstore_v1_mirroring_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_mirroring_proto_rawDesc = "" +
@@ -658,7 +676,7 @@ const file_fedstore_v1_mirroring_proto_rawDesc = "" +
 	"\x06counts\x18\x03 \x01(\v2\x17.fedstore.v1.ItemCountsR\x06counts\x12\x1b\n" +
 	"\tis_update\x18\x04 \x01(\bR\bisUpdate\x12%\n" +
 	"\vlink_events\x18\x05 \x01(\fB\x04\x88\xb5\x18\x03R\n" +
-	"linkEvents\"\xda\x03\n" +
+	"linkEvents\"\xd8\x04\n" +
 	"\x10MirroringOptions\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12\x1d\n" +
 	"\n" +
@@ -668,10 +686,13 @@ const file_fedstore_v1_mirroring_proto_rawDesc = "" +
 	"\x18published_collection_ids\x18\x04 \x03(\x04R\x16publishedCollectionIds\x12Q\n" +
 	"\fcaller_roots\x18\x05 \x03(\v2..fedstore.v1.MirroringOptions.CallerRootsEntryR\vcallerRoots\x129\n" +
 	"\x18requires_all_collections\x18\xf0\x01 \x01(\bR\x16requiresAllCollections\x12,\n" +
-	"\x11confirms_withheld\x18\xc8\x01 \x01(\bR\x10confirmsWithheld\x1a^\n" +
+	"\x11confirms_withheld\x18\xc8\x01 \x01(\bR\x10confirmsWithheld\x12%\n" +
+	"\x0ereview_time_ns\x18\x88\x04 \x01(\x03R\freviewTimeNs\x12:\n" +
+	"\x16expected_change_digest\x18\x89\x04 \x01(\x06H\x00R\x14expectedChangeDigest\x88\x01\x01\x1a^\n" +
 	"\x10CallerRootsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x124\n" +
-	"\x05value\x18\x02 \x01(\v2\x1e.fedstore.v1.DirectoryIdentityR\x05value:\x028\x01*\xb5\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1e.fedstore.v1.DirectoryIdentityR\x05value:\x028\x01B\x19\n" +
+	"\x17_expected_change_digest*\xb5\x01\n" +
 	"\fPathRuleKind\x12\x18\n" +
 	"\x14PATH_RULE_KIND_NAMED\x10\x00\x12\x1b\n" +
 	"\x17PATH_RULE_KIND_MIRRORED\x10\x01\x12\x18\n" +
@@ -742,6 +763,7 @@ func file_fedstore_v1_mirroring_proto_init() {
 	}
 	file_fedstore_v1_options_proto_init()
 	file_fedstore_v1_scanning_proto_init()
+	file_fedstore_v1_mirroring_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1695,7 +1695,7 @@ type Grant struct {
 	// A reader of a collection also reads its snapshots and other durable copies.
 	WithSnapshots bool   `protobuf:"varint,5,opt,name=with_snapshots,json=withSnapshots,proto3" json:"with_snapshots,omitempty"`
 	Guest         *Guest `protobuf:"bytes,6,opt,name=guest,proto3" json:"guest,omitempty"`
-	// Set when a grant on a collection or a group is stored: the log index since which it has had its role.
+	// Set when a grant is stored: the log index since which it has had its role. On a project, from federation version 5 on.
 	StartIndex    uint64 `protobuf:"varint,20,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2136,9 +2136,11 @@ type Project struct {
 	HoldVersion uint64 `protobuf:"varint,90,opt,name=hold_version,json=holdVersion,proto3" json:"hold_version,omitempty"`
 	TagCount    uint32 `protobuf:"varint,91,opt,name=tag_count,json=tagCount,proto3" json:"tag_count,omitempty"`
 	// No name leads to the project. Its record remains for the audits of its collections.
-	Deleted       bool `protobuf:"varint,300,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Deleted bool `protobuf:"varint,300,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// The log index since which the owner has been the owner or a manager, or 0 if that precedes federation version 5.
+	OwnerStartIndex uint64 `protobuf:"varint,520,opt,name=owner_start_index,json=ownerStartIndex,proto3" json:"owner_start_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Project) Reset() {
@@ -2267,6 +2269,13 @@ func (x *Project) GetDeleted() bool {
 		return x.Deleted
 	}
 	return false
+}
+
+func (x *Project) GetOwnerStartIndex() uint64 {
+	if x != nil {
+		return x.OwnerStartIndex
+	}
+	return 0
 }
 
 type ProjectItemChange_Removal struct {
@@ -2505,7 +2514,7 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\x11DescriptionChange\x127\n" +
 	"\x06values\x18\x01 \x01(\v2\x1f.fedstore.v1.ProjectDescriptionR\x06values\x12\x1f\n" +
 	"\vfield_names\x18\x02 \x03(\tR\n" +
-	"fieldNames\"\xd9\x03\n" +
+	"fieldNames\"\x8c\x04\n" +
 	"\aProject\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2521,7 +2530,8 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\x0fremoval_version\x18n \x01(\x04R\x0eremovalVersion\x12!\n" +
 	"\fhold_version\x18Z \x01(\x04R\vholdVersion\x12\x1b\n" +
 	"\ttag_count\x18[ \x01(\rR\btagCount\x12\x1f\n" +
-	"\adeleted\x18\xac\x02 \x01(\bB\x04\x88\xb5\x18\x04R\adeleted*:\n" +
+	"\adeleted\x18\xac\x02 \x01(\bB\x04\x88\xb5\x18\x04R\adeleted\x121\n" +
+	"\x11owner_start_index\x18\x88\x04 \x01(\x04B\x04\x88\xb5\x18\x05R\x0fownerStartIndex*:\n" +
 	"\tGrantRole\x12\x15\n" +
 	"\x11GRANT_ROLE_READER\x10\x00\x12\x16\n" +
 	"\x12GRANT_ROLE_MANAGER\x10\x01*]\n" +
