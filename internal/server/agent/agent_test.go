@@ -186,7 +186,6 @@ func TestRestartWithEmptyStateServesAndSendsOnlyDifferences(t *testing.T) {
 	f.stateDirectories = []string{t.TempDir()}
 	f.startAgent()
 	f.requireServed(files)
-	require.Zero(t, f.requirePublish().ChangedCount) // Until a scan has found it, an absent file may await its restore.
 
 	require.NoError(t, os.Remove(filepath.Join(f.root, "a/other")))
 	delete(files, "a/other")
@@ -202,7 +201,6 @@ func TestRestartWithOldStateReconciles(t *testing.T) {
 	oldDirectories := f.stateDirectories
 	f.stateDirectories = []string{t.TempDir()}
 	f.startAgent()
-	require.Zero(t, f.requirePublish().ChangedCount)
 
 	// The old state knows neither that "added" is in the index nor that "a" is not.
 	f.writeFile("added", nil)

@@ -13,8 +13,11 @@ recorded files are there only as copies, by ctime, inode and birth time. The sta
 so a record with a later one has been found in the copy and no record is rewritten. A full scan without a failure ends the state.
 Archived paths are exempt.
 
-**Cost.** After the loss of the stat cache, a deletion that was not indexed yet needs `--confirm-deletions`. A scan with a deletion
-looks up one more file, and at most 4,096.
+**A first attempt** took every directory for a copy after the loss of the stat cache. A failed state disk then stopped schedules
+until someone confirmed the pending deletions. A local file that was born by its mtime now proves the original disk.
+
+**Cost.** Without such a file, as on NFS or if all were copied in with their mtimes, a deletion that was not indexed before the loss
+of the cache needs `--confirm-deletions`. A scan with a deletion looks up one more file, and at most 4,096.
 
 **Not covered.** A subdirectory that is deleted and partly restored while other originals remain on its file system is a deletion.
 

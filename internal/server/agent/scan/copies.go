@@ -15,8 +15,8 @@ import (
 )
 
 // The root or a mount point may be an incomplete copy of what was indexed: after a move, after it was refused as empty, and
-// if its recorded files are there only as copies, which is all that a scan can tell after the loss of the cache. An entry that
-// no scan has found in it is deleted only with Job.ConfirmDeletions, until a scan of the whole tree finds every entry.
+// if its recorded files are there only as what may be copies. An entry that no scan has found in it is deleted only with
+// Job.ConfirmDeletions, until a scan of the whole tree finds every entry.
 
 // maxArchiveCheckCount bounds the absent paths of one scan for which a core is asked whether they are archived.
 const maxArchiveCheckCount = 1024
@@ -51,23 +51,39 @@ func (s *scanner) markAsCopy(path string) error {
 	return s.Cache.SetCtimeLimit(path, limitNanos)
 }
 
-// markIfCopied calls markAsCopy if some of the first recorded files beneath path are copies, and none is the original. A
-// record from the index proves no original, and counts only on a mount that is new to the cache.
+// isOriginal reports whether the file is certainly the one that was indexed. A record from the index has no ctime, but a copy
+// is born after the mtime that it gets.
+func (p *probedFile) isOriginal(isNewMount bool) bool {
+	switch {
+	case p.err != nil:
+		return false
+	case !p.IsExamined():
+		// Some file servers move the birth time back with the mtime.
+		return p.seemsUnchanged() && p.isLocal && !p.birthTime.IsZero() &&
+			p.birthTime.UnixNano() <= p.MtimeNanos && p.MtimeNanos <= p.stat.CtimeNanos
+	case p.stat.CtimeNanos == p.CtimeNanos:
+		return true
+	}
+	// A file system may give the inode number of a deleted file to its copy. DistrustRecords clears the ctime.
+	return !isNewMount && p.stat.Inode == p.Inode && (p.CtimeNanos == 0 || !p.birthTime.After(time.Unix(0, p.CtimeNanos)))
+}
+
+// markIfCopied calls markAsCopy if, among the first recorded files beneath path, a device has copies and no original. A file
+// whose record is from the index counts as a copy only on a mount that is new to the cache.
 func (s *scanner) markIfCopied(path string, isNewMount bool) error {
-	hasCopy, hasOriginal, fileCount := false, false, 0
+	hasOriginal, fileCount := map[uint64]bool{}, 0 // By device.
 	// Another mount says nothing about this one, and may hang.
 	isSkipped := func(filePath string) bool { return s.isBeneathOtherMount(filePath, path) }
 	err := s.probeFiles(path, isSkipped, func(probed probedFile) bool {
-		if probed.err == nil && probed.IsExamined() {
-			// A file system may give the inode number of a deleted file to its copy. DistrustRecords clears the ctime.
-			hasOriginal = probed.stat.CtimeNanos == probed.CtimeNanos || !isNewMount && probed.stat.Inode == probed.Inode &&
-				(probed.CtimeNanos == 0 || !probed.birthTime.After(time.Unix(0, probed.CtimeNanos)))
+		isOriginal := probed.isOriginal(isNewMount)
+		if isOriginal || probed.seemsUnchanged() && (isNewMount || probed.IsExamined()) {
+			hasOriginal[probed.stat.Device] = hasOriginal[probed.stat.Device] || isOriginal
 		}
-		hasCopy = hasCopy || probed.seemsUnchanged() && (isNewMount || probed.IsExamined())
 		fileCount++
-		return !hasOriginal && (fileCount < maxProbedFileCount || isNewMount && !hasCopy)
+		// A cache that has examined the file also has the mount points, so no other device follows.
+		return (!isOriginal || !probed.IsExamined()) && (fileCount < maxProbedFileCount || isNewMount && len(hasOriginal) == 0)
 	})
-	if err != nil || hasOriginal || !hasCopy {
+	if err != nil || !slices.Contains(slices.Collect(maps.Values(hasOriginal)), false) {
 		return err
 	}
 	return s.markAsCopy(path)

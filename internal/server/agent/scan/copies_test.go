@@ -12,20 +12,31 @@ import (
 	"github.com/fedstore/fedstore/internal/server/agent/statcache"
 )
 
+// loseCache leaves the records that a reconciliation with the index gives.
+func (f *fixture) loseCache() {
+	former := f.cache
+	f.cache = openDatabase(f.t.(*testing.T)).GetCollection(1)
+	for path := range f.index {
+		record, err := former.GetRecord(path)
+		require.NoError(f.t, err)
+		unexamined := statcache.NewRecord(record.ToFileVersion(path))
+		require.NoError(f.t, f.cache.ApplyChanges([]statcache.Change{{Path: path, Record: &unexamined}}, nil))
+	}
+}
+
+func TestDeletionAmongOriginalsNeedsNoConfirmationAfterLossOfTheCache(t *testing.T) {
+	f := newFixture(t, "deleted", "kept")
+	require.NoError(t, os.Remove(f.getPath("deleted")))
+	f.loseCache()
+	require.NoError(t, f.runScan(Job{}))
+	require.Equal(t, f.listExpectedEntries(), f.index)
+}
+
 func TestPartlyRestoredRootDeletesNothing(t *testing.T) {
 	for name, interveneWhileEmpty := range map[string]func(*fixture){
 		"unobserved": func(*fixture) {},
 		"refused":    func(f *fixture) { require.ErrorIs(t, f.runScan(Job{}), errEmptyRoot) },
-		"lost cache": func(f *fixture) {
-			former := f.cache
-			f.cache = openDatabase(t).GetCollection(1)
-			for path := range f.index {
-				record, err := former.GetRecord(path)
-				require.NoError(t, err)
-				unexamined := statcache.NewRecord(record.ToFileVersion(path))
-				require.NoError(t, f.cache.ApplyChanges([]statcache.Change{{Path: path, Record: &unexamined}}, nil))
-			}
-		},
+		"lost cache": (*fixture).loseCache,
 	} {
 		f := newFixture(t)
 		for _, path := range []string{"a/first", "a/second", "b/third"} {

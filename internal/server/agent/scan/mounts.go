@@ -164,6 +164,7 @@ type probedFile struct {
 	statcache.Record
 	stat      dataset.Stat
 	birthTime time.Time
+	isLocal   bool
 	err       error
 }
 
@@ -187,7 +188,7 @@ func (s *scanner) probeFiles(path string, isSkipped func(path string) bool, visi
 		var directory *dataset.Directory
 		if directory, probed.err = s.Root.OpenDirectory(directoryPath); probed.err == nil {
 			if probed.stat, probed.err = directory.GetStat(name); probed.err == nil {
-				probed.birthTime = directory.GetBirthTime(name)
+				probed.birthTime, probed.isLocal = directory.GetBirthTime(name), directory.IsLocal()
 			}
 			directory.Close()
 		} else if dataset.IsAbsent(probed.err) {
