@@ -730,7 +730,9 @@ type History struct {
 	// Of the restore.
 	TimeNs int64 `protobuf:"varint,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	// Oldest first. The first has no ID, and includes the restores before federation version 4.
-	Ancestors     []*AncestorHistory `protobuf:"bytes,4,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	Ancestors []*AncestorHistory `protobuf:"bytes,4,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	// The site that ran the restore. Empty before federation version 5.
+	RestoringSite string `protobuf:"bytes,5,opt,name=restoring_site,json=restoringSite,proto3" json:"restoring_site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -791,6 +793,13 @@ func (x *History) GetAncestors() []*AncestorHistory {
 		return x.Ancestors
 	}
 	return nil
+}
+
+func (x *History) GetRestoringSite() string {
+	if x != nil {
+		return x.RestoringSite
+	}
+	return ""
 }
 
 // AncestorHistory is the range of an earlier access log that the current one continues.
@@ -1305,13 +1314,14 @@ const file_fedstore_v1_site_registry_proto_rawDesc = "" +
 	"\x0fskipped_indexes\x18H \x03(\v2\x1b.fedstore.v1.SkippedIndexesR\x0eskippedIndexes\x12@\n" +
 	"\fname_changes\x18I \x03(\v2\x17.fedstore.v1.NameChangeB\x04\x88\xb5\x18\x03R\vnameChanges\x12R\n" +
 	"\x12sealed_withdrawals\x18J \x03(\v2\x1d.fedstore.v1.SealedWithdrawalB\x04\x88\xb5\x18\x03R\x11sealedWithdrawals\x124\n" +
-	"\ahistory\x18P \x01(\v2\x14.fedstore.v1.HistoryB\x04\x88\xb5\x18\x04R\ahistory\"\x8f\x01\n" +
+	"\ahistory\x18P \x01(\v2\x14.fedstore.v1.HistoryB\x04\x88\xb5\x18\x04R\ahistory\"\xb6\x01\n" +
 	"\aHistory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x17\n" +
 	"\atime_ns\x18\x03 \x01(\x03R\x06timeNs\x12:\n" +
-	"\tancestors\x18\x04 \x03(\v2\x1c.fedstore.v1.AncestorHistoryR\tancestors\"i\n" +
+	"\tancestors\x18\x04 \x03(\v2\x1c.fedstore.v1.AncestorHistoryR\tancestors\x12%\n" +
+	"\x0erestoring_site\x18\x05 \x01(\tR\rrestoringSite\"i\n" +
 	"\x0fAncestorHistory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +

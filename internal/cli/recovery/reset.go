@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -58,22 +57,25 @@ Until the site has confirmed a restore, a core that has joined it is kept if the
 
 // checkVoteNotNeeded protects a restore that this site has not confirmed yet. An empty core joins it by itself, and may
 // be a voter before its administrator resets it. It would return under a new Raft ID, which only a majority can add.
+// Whoever undoes or repeats the restore stops the core of the restoring site.
 func (s stoppedCore) checkVoteNotNeeded(ctx context.Context) error {
 	start, registry := time.Now(), s.Trust.GetRegistry()
-	if !s.Trust.GetSite(s.Config.Site).GetIsSuspended() || !consensus.HasHistory(s.replica, registry.GetVersion()) {
+	restorer := s.Trust.GetSite(registry.GetHistory().GetRestoringSite())
+	if restorer == nil || restorer.Name == s.Config.Site || !s.Trust.GetSite(s.Config.Site).GetIsSuspended() ||
+		!consensus.HasHistory(s.replica, registry.GetVersion()) {
 		return nil
 	}
 	for {
 		maxStaleness := time.Since(start) - promotionDelay
 		isUnconfirmed := func(group *pb.ReplicaGroupStatus) bool { return time.Duration(group.StalenessNs) > maxStaleness }
-		hasMajority := func(status *pb.ReplicaStatus) bool { return !slices.ContainsFunc(status.Groups, isUnconfirmed) }
-		statuses := s.listPeerStatuses(ctx, registry)
-		if len(statuses) == 0 || slices.ContainsFunc(statuses, hasMajority) {
+		groups := s.listGroupStatuses(ctx, restorer)
+		if len(groups) == 0 || !raftgroup.IsSameHistory(groups[raftgroup.Access].AppliedIndex, registry.Version) ||
+			!slices.ContainsFunc(groups, isUnconfirmed) {
 			return ctx.Err()
 		}
 		if time.Since(start) >= majorityTimeout {
-			return errcode.New(errcode.Conflict, "the core was not reset: it already follows the last restore, whose running cores "+
-				"have no majority without it; start it again. To undo or repeat that restore, first stop those cores, or pass --force")
+			return errcode.New(errcode.Conflict, "the core was not reset: it already follows the last restore, whose running cores have no "+
+				"majority without it; start it again. To undo or repeat that restore, first stop the core of %s, or pass --force", restorer.Name)
 		}
 		if err := timing.Sleep(ctx, majorityPollInterval); err != nil {
 			return err
@@ -81,25 +83,14 @@ func (s stoppedCore) checkVoteNotNeeded(ctx context.Context) error {
 	}
 }
 
-// listPeerStatuses returns the answers of the other sites' cores whose replicas are of the history of registry.
-func (s stoppedCore) listPeerStatuses(ctx context.Context, registry *pb.SiteRegistry) []*pb.ReplicaStatus {
+// listGroupStatuses returns nil if the core of site does not answer.
+func (s stoppedCore) listGroupStatuses(ctx context.Context, site *pb.Site) []*pb.ReplicaGroupStatus {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	statuses := make([]*pb.ReplicaStatus, len(registry.Sites))
-	var calls sync.WaitGroup
-	for i, site := range registry.Sites {
-		calls.Go(func() {
-			if site.Name == s.Config.Site || site.State == pb.SiteState_SITE_STATE_LOST {
-				return
-			}
-			if connection, err := s.Dialer.GetConnection(transport.GetCoreTarget(site), ""); err == nil {
-				// A core that does not answer is no voter that runs.
-				statuses[i], _ = pb.NewReplicaAdministrationClient(connection).GetReplicaStatus(ctx, &pb.ReplicaStatusRequest{})
-			}
-		})
+	connection, err := s.Dialer.GetConnection(transport.GetCoreTarget(site), "")
+	if err != nil {
+		return nil
 	}
-	calls.Wait()
-	return slices.DeleteFunc(statuses, func(status *pb.ReplicaStatus) bool {
-		return len(status.GetGroups()) == 0 || !raftgroup.IsSameHistory(status.Groups[raftgroup.Access].AppliedIndex, registry.Version)
-	})
+	status, _ := pb.NewReplicaAdministrationClient(connection).GetReplicaStatus(ctx, &pb.ReplicaStatusRequest{})
+	return status.GetGroups()
 }

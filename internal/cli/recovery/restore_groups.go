@@ -122,6 +122,9 @@ func (r *restoration) adaptAccess(tx kv.Writer, entry kv.LogEntry, groups restor
 		keyepoch.PrepareRestore(tx, entry),
 		membership.BeginHistory(tx, entry, principal.NewHistoryID(), restoredIndex))
 	if err == nil {
+		err = errors.Join(membership.RecordRestoringSite(tx, r.core.Config.Site), keyepoch.ExposeKeysAfterMerge(tx, groups[raftgroup.Access]))
+	}
+	if err == nil {
 		r.registry, err = membership.GetRegistry(tx)
 	}
 	return cmp.Or(err, r.checkSiteID())

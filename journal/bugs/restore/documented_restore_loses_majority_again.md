@@ -7,8 +7,8 @@ a leader again.
 
 **Cause.** A reset core returns under a new Raft ID, which only a majority can add.
 
-**Fix.** Until its site has confirmed, `core reset` refuses a core that follows the restore, unless no other core of that history runs,
-or one confirms a majority at least 3 s after the command began. Each core is stopped before it checks, so simultaneous resets cannot
+**Fix.** Until its site has confirmed, `core reset` refuses a core that follows the restore, unless the core of the restoring site has left that history or
+is stopped, or confirms a majority at least 3 s after the command began. Each core is stopped before it checks, so simultaneous resets cannot
 count on each other. Never having two voters was rejected, because two resets of three do the same. So was a refusal at all times,
 because a restore and its undoing begin with the reset of a needed voter.
 

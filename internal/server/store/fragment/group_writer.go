@@ -146,7 +146,7 @@ func (w *GroupWriter) resolveExistingFile(ctx context.Context, fragment *fragmen
 	}()
 	files := fragment.disks.Files
 	header, err := ReadHeaderPrefix(files, fragment.path)
-	if err == nil && header.Generation > view.LogIndex {
+	if err == nil && view.isRolledBack(header) {
 		return newFutureGenerationError(fragment.path, header, view)
 	}
 	// A committed position has the same bytes in every generation. Any other file is about to be lost.

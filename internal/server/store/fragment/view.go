@@ -148,7 +148,7 @@ func RemoveDeadFiles(disks *disk.Set, view *View, diskID uint64, target *disk.Di
 		case disk.IsMediaError(err) && !view.hasAllPlacedCopies(disks):
 			disks.Problems.AddProblem("unreadable_file_kept",
 				"a file that may be the only copy of a fragment cannot be read: "+errcode.FormatLine(err))
-		case err == nil && header.Generation > view.LogIndex:
+		case err == nil && view.isRolledBack(header):
 			return false, newFutureGenerationError(path, header, view)
 		case !view.mustKeep(disks, header):
 			if err := view.confirmUnreferenced(disks, diskID, header); err != nil {
@@ -179,6 +179,12 @@ func RemoveDeadFiles(disks *disk.Set, view *View, diskID uint64, target *disk.Di
 func logDeletion(disks *disk.Set, path, reason string, view *View) {
 	disks.Logger.Info("deleted a fragment", "path", path, "reason", reason, "stripe_id", view.StripeID,
 		"has_manifest", view.Stripe != nil, "log_index", view.LogIndex)
+}
+
+// isRolledBack reports whether header is of a later entry of the view's own history. A restore that was undone has later
+// generations too, and its files are judged by their hashes like any others.
+func (v *View) isRolledBack(header *erasure.Header) bool {
+	return header.Generation > v.LogIndex && !raftgroup.IsLaterHistory(header.Generation, v.LogIndex)
 }
 
 // newFutureGenerationError describes a file that only a core with a rolled-back log could not know.

@@ -45,7 +45,7 @@ func applyStep(state *pb.KeyState, registry *pb.SiteRegistry, entry kv.LogEntry,
 	case *pb.KeyCommand_Open:
 		return openAttempt(state, command)
 	case *pb.KeyCommand_Adopt:
-		return adoptEpoch(state, site, command.GetAdopt())
+		return adoptEpoch(state, entry, site, command.GetAdopt())
 	case *pb.KeyCommand_ReportMissingShare:
 		for _, key := range ListKeys(state) {
 			if holder := GetHolder(key, site); holder != nil && key.GetEpoch() == epoch {

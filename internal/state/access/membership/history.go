@@ -31,6 +31,16 @@ func BeginHistory(tx kv.Writer, entry kv.LogEntry, id principal.HistoryID, resto
 	return kv.SetMessage(tx, []byte(registryKey), registry)
 }
 
+// RecordRestoringSite follows BeginHistory.
+func RecordRestoringSite(tx kv.Writer, siteName string) error {
+	registry, err := GetRegistry(tx)
+	if err != nil {
+		return err
+	}
+	registry.History.RestoringSite = siteName
+	return kv.SetMessage(tx, []byte(registryKey), registry)
+}
+
 // ConfirmSite ends the suspension of the users and agents of the site of actor.
 func ConfirmSite(tx kv.Writer, entry kv.LogEntry, actor principal.Principal) error {
 	// The restore may have lost the revocation of an administrator's profile.

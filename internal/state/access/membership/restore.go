@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // PrepareRestore adapts the state of a backup to a new history that begins at entry and at the core
@@ -40,7 +41,10 @@ func PrepareRestore(tx kv.Writer, entry kv.LogEntry, siteName string) error {
 		registry.Voters = append([]string{siteName}, registry.Voters[:min(len(registry.Voters), MaxVoterCount-1)]...)
 	}
 	for _, other := range registry.Sites {
-		other.StateSinceNs, other.Outages = entry.TimeNanos, nil // Grace periods begin again.
+		// Grace periods begin again. A lost site has none, and an audit needs the time of its departure.
+		if other.Outages = nil; other.State != pb.SiteState_SITE_STATE_LOST || other == site || entry.Version < version.V5 {
+			other.StateSinceNs = entry.TimeNanos
+		}
 	}
 	registry.SealedWithdrawals, registry.LostFederationVersion = nil, 0
 	registry.LastSiteId = max(registry.LastSiteId, uint32(len(registry.Sites))) + maxSiteCount

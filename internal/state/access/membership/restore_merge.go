@@ -66,6 +66,7 @@ func MergeSurvivors(
 				m.mergeIdentity(site, other)
 			}
 			m.mergeExpulsion(site, other)
+			m.mergeDepartureTime(site, other, isLater)
 			err := m.mergeRevocations(site, other)
 			if err == nil && isLater {
 				err = m.mergeDisabledUsers(site, other, survivor.State)
@@ -104,6 +105,16 @@ func isNodeRevocation(revocation *pb.CredentialRevocation) bool {
 func (m *merger) retireSite(site *pb.Site) {
 	site.Retired, site.State, site.AwayStartNs, site.AwayEndNs = true, pb.SiteState_SITE_STATE_LOST, 0, 0
 	m.registry.Voters = slices.DeleteFunc(m.registry.Voters, func(name string) bool { return name == site.Name })
+}
+
+// mergeDepartureTime makes the state of site begin no earlier than the last time at which a survivor shows it as a member.
+// PrepareRestore keeps that time only for a lost site.
+func (m *merger) mergeDepartureTime(site, other *pb.Site, isLater bool) {
+	if other.State == pb.SiteState_SITE_STATE_LOST {
+		site.StateSinceNs = max(site.StateSinceNs, other.StateSinceNs)
+	} else if isLater {
+		site.StateSinceNs = m.entry.TimeNanos
+	}
 }
 
 func (m *merger) mergeExpulsion(site, other *pb.Site) {

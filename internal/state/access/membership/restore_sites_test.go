@@ -91,3 +91,23 @@ func TestEnrolmentRevokesAnAgentThatARestoreHasLost(t *testing.T) {
 	require.NoError(t, membership.VerifyNotRevoked(m.state, newAgent))
 	require.Equal(t, errcode.Denied, errcode.Get(membership.VerifyNotRevoked(m.state, lostAgent)))
 }
+
+func TestRestoreKeepsTheDepartureTimeOfASiteThatHasNotReturned(t *testing.T) {
+	m := newMachine(t, 9)
+	for _, site := range []string{"site04", "site05"} {
+		require.Zero(t, m.setState(site, unreachable))
+		require.Zero(t, m.declareLost("site01", site))
+	}
+	backup, departureNanos := m.state.Clone(), m.getSite("site04").StateSinceNs
+	require.Zero(t, m.resumeSite("site05", "site05"))
+	m.entry.Version, m.entry.TimeNanos = version.V5, m.entry.TimeNanos+1e12
+	m.entry.Index += 1 << 40
+	source, err := membership.GetRegistry(backup)
+	require.NoError(t, err)
+	_, err = membership.MergeSurvivors(backup, m.entry, source, []membership.Survivor{{Registry: m.getRegistry()}})
+	require.NoError(t, err)
+	require.NoError(t, membership.PrepareRestore(backup, m.entry, "site01"))
+	m.state = backup
+	require.Equal(t, departureNanos, m.getSite("site04").StateSinceNs)
+	require.Equal(t, m.entry.TimeNanos, m.getSite("site05").StateSinceNs)
+}
