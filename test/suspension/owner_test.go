@@ -55,6 +55,12 @@ func (f *federation) checkOwnerOnlyReads(commands *sim.Federation) {
 
 	require.Len(f.t, f.runRestoreCommand(ownerSite, "confirm"), 1)
 	simtest.WaitUntil(f.t, func() error { return newCommandProbe(commands, ownerSite, "stat", "data:later")(f.t.Context()) })
+	// A compaction ends only once it may delete the stripes from before the restore.
+	var status struct{ Restore struct{ ID string } }
+	require.NoError(f.t, f.RunAsAdmin(f.t, ownerSite, "status", "--json").DecodeJSON(&status))
+	for _, site := range allSites {
+		f.RunAsAdmin(f.t, site, "stripe", "approve-release", status.Restore.ID)
+	}
 	f.checkProbes(changes, "")
 	require.Empty(f.t, f.runRestoreCommand(ownerSite, "confirm"))
 }
