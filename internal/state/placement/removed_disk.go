@@ -7,7 +7,7 @@ import (
 )
 
 // HasRemovedFragment reports whether site may have a fragment of a group of stripe other than groupIndex on a removed
-// disk whose erasure nobody has attested. The site is a legal target for the group, but only as the last resort.
+// disk whose erasure nobody has attested. The site takes the group only if the stripe has no margin left.
 func HasRemovedFragment(table *Table, stripe *pb.Stripe, groupIndex int, site string) bool {
 	return slices.ContainsFunc(stripe.RetiredGroups, func(retired *pb.GroupPlacement) bool {
 		return retired.Group.Site == site && int(retired.GroupIndex) != groupIndex && hasRemovedDisk(table, retired.Group)

@@ -36,8 +36,7 @@ func (p *Planner) PlanStoreMove(stripe *pb.Stripe, groupIndex int, fragmentBytes
 	}
 	sourceFill := GetStoreFill(getStore(site, current.Store))
 	for _, store := range ListRunningStores(site) {
-		usableCount, _ := measureStore(store, fragmentBytes)
-		if !sourceFill.Exceeds(GetStoreFill(store), groupBytes) || usableCount < getRequiredDiskCount(len(current.Fragments)-1) ||
+		if !sourceFill.Exceeds(GetStoreFill(store), groupBytes) || !KeepsSpareDisk(store, current, fragmentBytes) ||
 			p.CountStoreFailures(site.Name, store.Name) > 0 {
 			continue
 		}
@@ -47,6 +46,12 @@ func (p *Planner) PlanStoreMove(stripe *pb.Stripe, groupIndex int, fragmentBytes
 		}
 	}
 	return nil
+}
+
+// KeepsSpareDisk reports whether rebalancing may move group to store.
+func KeepsSpareDisk(store *pb.StorageStore, group *pb.Group, fragmentBytes uint64) bool {
+	usableCount, _ := measureStore(store, fragmentBytes)
+	return usableCount >= getRequiredDiskCount(len(group.Fragments)-1)
 }
 
 // getRequiredDiskCount leaves a group a spare disk for local repair, unless its store may have only two.

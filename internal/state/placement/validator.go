@@ -185,6 +185,12 @@ func validateSharedSite(table *Table, stripe *pb.Stripe, live, other groupPlacem
 	return nil
 }
 
+// ConflictsWithRetired reports whether Validate refuses a current group of stripe beside retired, which is at its site.
+func ConflictsWithRetired(table *Table, stripe *pb.Stripe, groupIndex int, retired *pb.GroupPlacement) bool {
+	return validateSharedSite(table, stripe, groupPlacement{groupIndex: groupIndex, group: stripe.Groups[groupIndex]},
+		groupPlacement{int(retired.GroupIndex), retired.Group, true, retired.LogIndex}) != nil
+}
+
 // ReserveGroup charges a new placement of a validated stripe to table. It returns an
 // errcode.Placement error, and changes nothing, unless the site, store and disks can take it.
 func ReserveGroup(table *Table, group *pb.Group, fragmentBytes uint64) error {

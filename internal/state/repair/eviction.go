@@ -103,7 +103,7 @@ func (p *pass) evictGroup(stripeID uint64, groupIndex int) (isBlocked bool, err 
 	targets := planner.ListReplacements(job.stripe, groupIndex, job.fragmentBytes)
 	targets = slices.DeleteFunc(targets, func(target *pb.Group) bool {
 		return p.getStoreFailureCount(p.table.GetStore(target.Site, target.Store)) >= minReportedFailureCount ||
-			p.scanCount < maxDeferringScanCount && p.avoidsRemovedDisk(job, groupIndex, target)
+			p.avoidsRemovedDisk(job, groupIndex, target)
 	})
 	// Each scan goes one step deeper, so that no group moves for which a shorter chain exists.
 	if p.evictionDepth < min(p.scanCount-1, maxEvictionDepth) &&

@@ -172,7 +172,8 @@ func (p *pass) moveToEmptierSite(job *job, group stripestate.IndexedGroup) (isBl
 	}
 	for _, target := range planner.ListReplacements(job.stripe, groupIndex, job.fragmentBytes) {
 		site := p.table.GetSite(target.Site)
-		if p.hasFailedAt(target.Site, target.Store) {
+		if p.hasFailedAt(target.Site, target.Store) ||
+			!placement.KeepsSpareDisk(p.table.GetStore(target.Site, target.Store), target, job.fragmentBytes) {
 			continue
 		}
 		if isBlocked = p.isRateExceeded(site) || p.scheduleCopy(job, groupIndex, target); len(job.placements) > 0 {

@@ -211,3 +211,20 @@ func TestOwnersRegenerateOnlyDuringALongDrain(t *testing.T) {
 		f.requireRepaired()
 	}
 }
+
+func TestRebalancingSkipsASiteWithoutASpareDisk(t *testing.T) {
+	t.Parallel()
+	f := newHalfFullFixture(t, 14)
+	f.runUntilIdle()
+	f.Registry.Sites = append(f.Registry.Sites, &pb.Site{
+		Id: 15, Name: "site15", Regions: []string{durabilitytest.Region}, PledgeBytes: 9 * smallDiskBytes, LinkBytesPerSecond: linkBytesPerSecond,
+	})
+	require.NoError(t, f.SyncSites())
+	f.addDisks("site15", 9, smallDiskBytes)
+	f.runUntilIdle()
+	require.Zero(t, f.loadTable().GetSite("site15").UsedBytes)
+
+	f.addDisks("site15", 1, smallDiskBytes)
+	f.runUntilIdle()
+	require.Positive(t, f.loadTable().GetSite("site15").UsedBytes)
+}

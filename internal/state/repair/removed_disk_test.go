@@ -60,7 +60,7 @@ func TestSiteWithARemovedDiskGetsNoOtherGroup(t *testing.T) {
 	}
 }
 
-func TestFailingExchangeDelaysARepairOnlyBriefly(t *testing.T) {
+func TestFailingExchangeGivesNoSiteASecondGroup(t *testing.T) {
 	f, site := newRemovedDiskFixture(t, 1)
 	f.setHolderState(f.getGroup(1), lost)
 	for range 10 {
@@ -69,26 +69,33 @@ func TestFailingExchangeDelaysARepairOnlyBriefly(t *testing.T) {
 		}
 		f.confirmDeletions(site)
 	}
-	require.Equal(t, site, f.getGroup(1).Site)
+	require.NotEqual(t, site, f.getGroup(1).Site)
+	f.requireRepaired()
+	require.Equal(t, site, f.getGroup(0).Site)
 }
 
-func TestLimitOnlyTargetGetsASecondGroupUnlessARemovedDiskIsErased(t *testing.T) {
+func TestOnlyTargetGetsASecondGroupOnlyAfterAnErasureOrWithoutMargin(t *testing.T) {
 	for _, isErased := range []bool{false, true} {
 		f, site := newRemovedDiskFixture(t, 1)
 		// A second removed disk with a fragment of group 0 prevents the exchange.
 		holder := f.getGroup(0)
 		f.removeDetachedDisk(holder)
-		if isErased {
-			command, err := stripestate.PlanErasureConfirmation(f.Reader, f.loadTable().GetSite(holder.Site), holder.Fragments[0].DiskId)
-			require.NoError(t, err)
-			_, err = f.Execute(command)
-			require.NoError(t, err)
-		}
 		f.setHolderState(f.getGroup(1), lost)
-		f.runRepairs(1)
-		require.Equal(t, !isErased, f.getGroup(1).Site == site)
+		f.runRepairs(10)
+		require.NotEqual(t, site, f.getGroup(1).Site)
+		require.Contains(t, f.scheduler.ListWarnings()[0].Message, "--erased")
+		if !isErased {
+			f.setHolderState(f.getGroup(2), lost)
+			f.runRepairs(3)
+			require.Contains(t, []string{f.getGroup(1).Site, f.getGroup(2).Site}, site)
+			continue
+		}
+		command, err := stripestate.PlanErasureConfirmation(f.Reader, f.loadTable().GetSite(holder.Site), holder.Fragments[0].DiskId)
+		require.NoError(t, err)
+		_, err = f.Execute(command)
+		require.NoError(t, err)
 		f.requireRepaired()
-		require.Equal(t, !isErased, f.getGroup(1).Site == site)
-		require.Equal(t, isErased, f.getGroup(0).Site == site)
+		require.NotEqual(t, site, f.getGroup(1).Site)
+		require.Equal(t, site, f.getGroup(0).Site)
 	}
 }

@@ -28,3 +28,5 @@ was still not rebuilt after 50 grace periods, and a failing exchange stopped a r
 tests this limit of the [trust model](../../../docs/promises.md#removed-disks).
 
 **Regression test.** `TestSiteWithARemovedDiskTakesNoSecondGroup` in `test/regressions`.
+
+**Later.** [A stripe with margin now waits](only_target_with_removed_disk_gets_second_group.md), and the two tests of the limit are replaced.

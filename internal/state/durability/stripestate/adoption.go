@@ -36,15 +36,9 @@ func (t *Transaction) AdoptGroup(command *pb.AdoptGroupCommand) error {
 	if err != nil {
 		return err
 	}
-	// The deletions of these stay queued, but they must not make the new placements illegal.
-	isAtChangedSite := func(retired *pb.GroupPlacement) bool {
-		return slices.ContainsFunc(groups, func(group *pb.Group) bool {
-			return group.Site == retired.Group.Site && group.Generation == t.Entry.Index
-		})
-	}
 	planned := proto.CloneOf(stripe)
 	planned.Groups, planned.PendingGroups = groups, nil
-	planned.RetiredGroups = slices.DeleteFunc(planned.RetiredGroups, isAtChangedSite)
+	t.dropConflictingRetirements(planned)
 	if err := placement.Validate(planned, t.Table); err != nil {
 		return err
 	}
@@ -59,8 +53,22 @@ func (t *Transaction) AdoptGroup(command *pb.AdoptGroupCommand) error {
 		disk := placement.GetDisk(t.EditStore(adopted), adopted.Fragments[missingIndex].DiskId)
 		t.RequireConfirmation(disk, stripe.Id)
 	}
-	stripe.RetiredGroups = slices.DeleteFunc(stripe.RetiredGroups, isAtChangedSite)
+	t.dropConflictingRetirements(stripe)
 	return t.SaveStripe(stripe)
+}
+
+// dropConflictingRetirements removes the retired groups that would make a placement of this entry illegal. Their deletions
+// stay queued. The others keep their sites from taking a second group. Before version.V5, it removes all at those sites.
+func (t *Transaction) dropConflictingRetirements(stripe *pb.Stripe) {
+	stripe.RetiredGroups = slices.DeleteFunc(stripe.RetiredGroups, func(retired *pb.GroupPlacement) bool {
+		for groupIndex, group := range stripe.Groups {
+			if group.Site == retired.Group.Site && group.Generation == t.Entry.Index &&
+				(t.Entry.Version < version.V5 || placement.ConflictsWithRetired(t.Table, stripe, groupIndex, retired)) {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // RecordReturn follows an event that may have made groups at site readable again.
