@@ -615,9 +615,11 @@ type ListStoreGroupsResponse struct {
 	// In the order of stripe IDs; empty after the last.
 	Groups []*StoreGroup `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
 	// Linearizable position at which the page was read.
-	LogIndex      uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogIndex uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// The site's pledge may not cover the trailers that its earlier fragments lack.
+	PostponesTrailers bool `protobuf:"varint,3,opt,name=postpones_trailers,json=postponesTrailers,proto3" json:"postpones_trailers,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListStoreGroupsResponse) Reset() {
@@ -662,6 +664,13 @@ func (x *ListStoreGroupsResponse) GetLogIndex() uint64 {
 		return x.LogIndex
 	}
 	return 0
+}
+
+func (x *ListStoreGroupsResponse) GetPostponesTrailers() bool {
+	if x != nil {
+		return x.PostponesTrailers
+	}
+	return false
 }
 
 // Regeneration names a pending group whose method is REPAIR_METHOD_REGENERATE.
@@ -1468,10 +1477,11 @@ const file_fedstore_v1_repair_proto_rawDesc = "" +
 	"\x06stripe\x18\x01 \x01(\v2\x13.fedstore.v1.StripeR\x06stripe\x12\x1f\n" +
 	"\vgroup_index\x18\x02 \x01(\rR\n" +
 	"groupIndex\x12(\n" +
-	"\x05group\x18\x03 \x01(\v2\x12.fedstore.v1.GroupR\x05group\"g\n" +
+	"\x05group\x18\x03 \x01(\v2\x12.fedstore.v1.GroupR\x05group\"\x96\x01\n" +
 	"\x17ListStoreGroupsResponse\x12/\n" +
 	"\x06groups\x18\x01 \x03(\v2\x17.fedstore.v1.StoreGroupR\x06groups\x12\x1b\n" +
-	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"i\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12-\n" +
+	"\x12postpones_trailers\x18\x03 \x01(\bR\x11postponesTrailers\"i\n" +
 	"\fRegeneration\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1f\n" +
 	"\vgroup_index\x18\x02 \x01(\rR\n" +

@@ -13,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/server/store/correction"
 	"github.com/fedstore/fedstore/internal/server/store/disk"
+	"github.com/fedstore/fedstore/internal/server/store/storetest"
 )
 
 // commitOldStripe commits a stripe under version 3, and activates version 4. It returns the stripe's present files,
@@ -52,6 +53,22 @@ func TestActivationStartsAScrubThatAddsTrailersInPlace(t *testing.T) {
 	require.Len(t, changes, len(old))
 	for path := range old {
 		require.Equal(t, []string{"write", "sync", "write", "sync"}, changes[path])
+	}
+}
+
+func TestTrailersWaitForRoomInThePledge(t *testing.T) {
+	f := startMaintenanceFixture(t, version.V3)
+	f.core.Update(func(state *storetest.State) { state.PostponesTrailers = true })
+	_, old, upgraded := f.commitOldStripe(threeParitySectorsSize)
+	require.NoError(t, f.scrubDisks())
+	require.True(t, maps.Equal(old, f.takeImage()))
+
+	f.core.Update(func(state *storetest.State) { state.PostponesTrailers = false })
+	for deadline := time.Now().Add(time.Minute); !maps.Equal(upgraded, f.takeImage()); time.Sleep(100 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "no pass has added the trailers")
+		for diskID := range f.server.disks.ListWritable() {
+			require.NoError(t, f.server.scrubber.ScrubDiskIfDue(t.Context(), diskID))
+		}
 	}
 }
 

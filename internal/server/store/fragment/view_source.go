@@ -161,6 +161,14 @@ func (s *ViewSource) ListGroups(ctx context.Context, startAfter uint64) ([]*pb.S
 	return response.GetGroups(), err
 }
 
+// HasRoomForTrailers reports whether the site's pledge covers a trailer for each of its fragments.
+func (s *ViewSource) HasRoomForTrailers(ctx context.Context) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, CoreTimeout)
+	defer cancel()
+	response, err := s.Repair.ListStoreGroups(ctx, &pb.ListStoreGroupsRequest{StartAfter: math.MaxInt64})
+	return err == nil && !response.PostponesTrailers, err
+}
+
 // GetFragmentFormat returns the format of new fragment files.
 func (s *ViewSource) GetFragmentFormat() erasure.FragmentFormat {
 	if version.Decode(s.Trust.GetRegistry().GetFederationVersion()) >= version.V4 {

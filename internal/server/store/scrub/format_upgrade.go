@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"sync"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/server/store/disk"
 	"github.com/fedstore/fedstore/internal/server/store/fragment"
 )
@@ -14,10 +16,41 @@ import (
 // upgradeLockTimeout bounds how long a repair of a stripe delays the scrub.
 const upgradeLockTimeout = 10 * time.Second
 
+// trailerRoomInterval separates the requests of mayAddTrailers.
+const trailerRoomInterval = 3 * time.Second
+
+// trailerRoom caches fragment.ViewSource.HasRoomForTrailers for all disks.
+type trailerRoom struct {
+	mutex     sync.Mutex
+	checkTime time.Time
+	hasRoom   bool
+}
+
+// mayAddTrailers reports whether earlier files may grow. While no core answers, the last answer stands.
+func (s *Scrubber) mayAddTrailers(ctx context.Context) bool {
+	if s.views.GetFragmentFormat() != erasure.FragmentFormatWithTrailer {
+		return false
+	}
+	room := &s.trailerRoom
+	room.mutex.Lock()
+	defer room.mutex.Unlock()
+	if time.Since(room.checkTime) >= trailerRoomInterval {
+		if hasRoom, err := s.views.HasRoomForTrailers(ctx); err == nil {
+			room.hasRoom = hasRoom
+		}
+		room.checkTime = time.Now()
+	}
+	return room.hasRoom
+}
+
 // upgradeFragment adds the trailer to a file that the scrub has just verified, if it lacks one. After a failure the
 // file keeps its format until the next pass.
-func (s *Scrubber) upgradeFragment(ctx context.Context, diskID uint64, verified *fragment.Verified) {
+func (s *Scrubber) upgradeFragment(ctx context.Context, diskID uint64, verified *fragment.Verified, state *State) {
 	if verified.Header.Format >= s.views.GetFragmentFormat() {
+		return
+	}
+	if !s.mayAddTrailers(ctx) {
+		state.AddsTrailers = false // Another pass starts once there is room.
 		return
 	}
 	// A later holder waits for the two syncs, and revokes the lock if the disk hangs.

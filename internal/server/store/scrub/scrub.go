@@ -48,7 +48,7 @@ type State struct {
 	VerifiedBytes uint64 `json:"verified_bytes,omitempty"`
 	// LastEnd is that of the last complete pass.
 	LastEnd time.Time `json:"last_end"`
-	// AddsTrailers is set if new fragments had trailers when the pass started, so that it upgrades every file.
+	// AddsTrailers is set if new fragments had trailers when the pass started, and it has skipped no file for the pledge.
 	AddsTrailers bool `json:"adds_trailers,omitempty"`
 }
 
@@ -60,6 +60,7 @@ type Scrubber struct {
 	state         *statedir.Store
 	logger        *slog.Logger
 	scrubbedBytes prometheus.Counter
+	trailerRoom   trailerRoom
 	interval      time.Duration
 	mutex         sync.Mutex
 	states        map[uint64]State // by disk ID
@@ -184,7 +185,7 @@ func (s *Scrubber) ScrubDiskIfDue(ctx context.Context, diskID uint64) error {
 	state := s.getStates()[diskID]
 	age, addsTrailers := time.Since(state.PassStart.Round(0)), s.views.GetFragmentFormat() == erasure.FragmentFormatWithTrailer
 	// A start in the future was recorded with a wrong clock.
-	if age < 0 || !state.IsRunning && (age >= s.interval || addsTrailers && !state.AddsTrailers) {
+	if age < 0 || !state.IsRunning && (age >= s.interval || !state.AddsTrailers && s.mayAddTrailers(ctx)) {
 		state = State{PassStart: time.Now(), IsRunning: true, LastEnd: state.LastEnd, AddsTrailers: addsTrailers}
 	}
 	for state.IsRunning {
@@ -264,7 +265,7 @@ func (s *Scrubber) scrubFragment(ctx context.Context, diskID uint64, group *pb.S
 		}
 		// After a transient error, the correction has left the file in its format.
 		if verified, err := fragment.Verify(ctx, s.disks, location, fragmentIndex); err == nil {
-			s.upgradeFragment(ctx, diskID, verified)
+			s.upgradeFragment(ctx, diskID, verified, state)
 		}
 	case err != nil:
 		if s.corrector.AddRetry(stripeID, err) {
@@ -272,7 +273,7 @@ func (s *Scrubber) scrubFragment(ctx context.Context, diskID uint64, group *pb.S
 		}
 		return err
 	default:
-		s.upgradeFragment(ctx, diskID, verified)
+		s.upgradeFragment(ctx, diskID, verified, state)
 	}
 	size := float64(location.Geometry.GetFileSize(s.views.GetFragmentFormat()))
 	s.scrubbedBytes.Add(size)

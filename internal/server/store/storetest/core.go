@@ -47,6 +47,8 @@ type State struct {
 	RemovedDiskIDs        []uint64
 	// ListsStoreGroups enables ListStoreGroups. Without it, stores run no reconciliation and no scrub.
 	ListsStoreGroups bool
+	// PostponesTrailers is in its response.
+	PostponesTrailers bool
 	// StaleGroupIndexes is the answer to the next commit.
 	StaleGroupIndexes                                []uint32
 	ReassignmentCount, AbortCount, EndedSessionCount int
@@ -299,7 +301,7 @@ func (r repair) ListStoreGroups(
 		if !state.ListsStoreGroups {
 			return r.UnimplementedRepairServer.ListStoreGroups(ctx, request)
 		}
-		response := &pb.ListStoreGroupsResponse{LogIndex: state.LogIndex}
+		response := &pb.ListStoreGroupsResponse{LogIndex: state.LogIndex, PostponesTrailers: state.PostponesTrailers}
 		for _, id := range slices.Sorted(maps.Keys(state.Stripes)) {
 			stripe := state.Stripes[id]
 			index := slices.IndexFunc(stripe.Groups, func(group *pb.Group) bool {

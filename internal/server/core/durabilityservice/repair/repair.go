@@ -168,6 +168,13 @@ func (s *Service) ListStoreGroups(ctx context.Context, request *pb.ListStoreGrou
 	}
 	defer state.Close()
 	response, callerStore := &pb.ListStoreGroupsResponse{LogIndex: state.AppliedIndex}, state.Table.GetStore(caller.Site, caller.Name)
+	header, err := keyspace.GetHeader(state)
+	if err != nil {
+		return nil, err
+	}
+	// Once the trailers are charged, repair moves groups away from a site that exceeds its pledge.
+	site := state.Table.GetSite(caller.Site)
+	response.PostponesTrailers = !header.AreTrailersCharged || site.GetUsedBytes() > site.GetPledgeBytes()
 	reader := keyspace.NewBatchReader(state)
 	defer reader.Close()
 	isCaller := func(_ *pb.StorageSite, store *pb.StorageStore) bool { return store == callerStore }
