@@ -153,6 +153,9 @@ func (w *blobWriter) addRanges(blob *Blob, ranges []*pb.BlobRange) error {
 
 func (w *blobWriter) removeRanges(blob *Blob) error {
 	return blob.ScanRanges(w.Tx, func(ranges []*pb.BlobRange) error {
+		if err := w.saveTracedSpans(blob, ranges); err != nil {
+			return err
+		}
 		return w.setRanges(blob, ranges[0].OriginStripeId, nil)
 	})
 }

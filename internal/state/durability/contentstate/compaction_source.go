@@ -128,8 +128,12 @@ func getCompactedSize(record *pb.CompactedRecord) (size uint64) {
 }
 
 func (s *compactionSource) loadBlobRecords(reader kv.Reader, selection *WiderData) error {
-	var live, selected []span
-	err := ScanStripeBlobs(reader, s.stripe.CollectionId, s.stripe.Id, func(user *Blob) error {
+	selected, err := selection.listTracedSpans(reader, s.stripe)
+	if err != nil {
+		return err
+	}
+	var live []span
+	err = ScanStripeBlobs(reader, s.stripe.CollectionId, s.stripe.Id, func(user *Blob) error {
 		s.userCount++
 		ranges, err := user.ListRangesInStripe(reader, s.stripe.Id)
 		for _, blobRange := range ranges {

@@ -2,6 +2,7 @@ package contentstate
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
@@ -27,7 +28,49 @@ func (t *Transaction) saveHashTrace(collectionID uint64, hash []byte, stripeID u
 	if err := t.markGarbage(collectionID, stripeID); err != nil {
 		return err
 	}
-	return t.SetValue(keyspace.AppendNumbers(encodeHashTracePrefix(collectionID, hash), stripeID), nil)
+	key := keyspace.AppendNumbers(encodeHashTracePrefix(collectionID, hash), stripeID)
+	if t.Entry.Version >= version.V5 {
+		if _, found, err := t.Tx.Get(key); found || err != nil {
+			return err // It may have spans.
+		}
+	}
+	return t.SetValue(key, nil)
+}
+
+// saveTracedSpans adds ranges, which blob is about to lose, to its hash traces. Reused blocks are in the records of other
+// hashes, so no item tells which bytes of a stripe the blob had.
+func (t *Transaction) saveTracedSpans(blob *Blob, ranges []*pb.BlobRange) error {
+	if t.Entry.Version < version.V5 || !blob.Blob.HasMoreRanges {
+		return nil
+	}
+	for _, stripeID := range ListRangeStripeIDs(ranges) {
+		spans, err := loadTracedSpans(t.Tx, blob.CollectionID, blob.Hash, stripeID)
+		if err != nil {
+			return err
+		}
+		for _, blobRange := range ranges {
+			if GetRangeStripeID(blobRange) == stripeID {
+				spans = append(spans, getRangeSpan(blobRange))
+			}
+		}
+		var value []byte
+		for _, merged := range mergeSpans(spans) {
+			value = keyspace.AppendNumbers(value, merged.start, merged.end)
+		}
+		if err := t.SetValue(keyspace.AppendNumbers(encodeHashTracePrefix(blob.CollectionID, blob.Hash), stripeID), value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadTracedSpans returns nothing for a blob of one record, and for a trace from before version.V5.
+func loadTracedSpans(reader kv.Reader, collectionID uint64, hash []byte, stripeID uint64) (spans []span, _ error) {
+	value, _, err := reader.Get(keyspace.AppendNumbers(encodeHashTracePrefix(collectionID, hash), stripeID))
+	for bounds := range slices.Chunk(keyspace.DecodeNumbers(value), 2) {
+		spans = append(spans, span{bounds[0], bounds[1]})
+	}
+	return spans, err
 }
 
 // listTracedStripeIDs returns the stripes that may hold the content with hash, and that its blob need not use.

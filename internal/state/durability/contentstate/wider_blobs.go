@@ -81,6 +81,12 @@ func (s *widerSearch) examineBlob(durableCopy *pb.DurableCopy, blob *Blob) (err 
 		tracedIDs, err = listTracedStripeIDs(s.reader, s.CollectionID, file.Hash)
 	}
 	for _, stripeID := range tracedIDs {
+		if hasSeveralBlocks(file) {
+			if s.found.tracedHashes[stripeID] == nil {
+				s.found.tracedHashes[stripeID] = map[string]bool{}
+			}
+			s.found.tracedHashes[stripeID][string(file.Hash)] = true
+		}
 		err = cmp.Or(err, s.examineHolder(stripeID, file.Path, false))
 	}
 	if err != nil || !hasSeveralBlocks(file) {

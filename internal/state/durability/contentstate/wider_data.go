@@ -37,6 +37,8 @@ type WiderData struct {
 	removedDiskBySite map[string]uint64
 	// scopes has the paths, and hashes the blobs of their copies that have a wider stripe.
 	scopes, hashes map[string]bool
+	// tracedHashes has, by stripe and hash, the copies of several blocks whose content the stripe has held.
+	tracedHashes map[uint64]map[string]bool
 }
 
 // maxFindingCount ends a search that has found this many uses of movable stripes.
@@ -91,6 +93,7 @@ func (s *widerSearch) runSearch(paths [][]byte, lastStripeID uint64) (*WiderData
 	s.found = WiderData{
 		PartHashes: map[string]bool{}, UnconfirmedSites: map[string]bool{},
 		scopes: map[string]bool{}, hashes: map[string]bool{}, removedDiskBySite: map[string]uint64{},
+		tracedHashes: map[uint64]map[string]bool{},
 	}
 	s.widerRegionByStripe, s.stripeByID = map[uint64]string{}, map[uint64]*pb.Stripe{}
 	for _, path := range paths {
