@@ -148,6 +148,10 @@ var testCases = []struct {
 	{"another owner's link through an absent directory needs no file", testForeignLinkThroughAbsentDirectory},
 	{"a link that was indexed as external leads into the collection", testLinkThatBecomesInternal},
 	{"a project cancels the release of a separated duplicate without its original", testReleaseOfSeparatedDuplicate},
+	{"a rule follows a rename", testRenamedRule},
+	{"a new directory takes no rule from a deleted one", testReusedInode},
+	{"an archived link passes on its region", testArchivedLink},
+	{"a present link passes its region through an archived one", testChainThroughArchivedLink},
 }
 
 func TestRegions(t *testing.T) {

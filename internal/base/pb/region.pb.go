@@ -1144,9 +1144,7 @@ type AgentRuleInodes_Entry struct {
 	Path  []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	Inode uint64                 `protobuf:"varint,2,opt,name=inode,proto3" json:"inode,omitempty"`
 	// 0 if the file system reports none.
-	BirthNs int64 `protobuf:"varint,3,opt,name=birth_ns,json=birthNs,proto3" json:"birth_ns,omitempty"`
-	// While the stat cache has this ctime for path, the entry is current.
-	CtimeNs       int64 `protobuf:"varint,4,opt,name=ctime_ns,json=ctimeNs,proto3" json:"ctime_ns,omitempty"`
+	BirthNs       int64 `protobuf:"varint,3,opt,name=birth_ns,json=birthNs,proto3" json:"birth_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1198,13 +1196,6 @@ func (x *AgentRuleInodes_Entry) GetInode() uint64 {
 func (x *AgentRuleInodes_Entry) GetBirthNs() int64 {
 	if x != nil {
 		return x.BirthNs
-	}
-	return 0
-}
-
-func (x *AgentRuleInodes_Entry) GetCtimeNs() int64 {
-	if x != nil {
-		return x.CtimeNs
 	}
 	return 0
 }
@@ -1288,14 +1279,13 @@ const file_fedstore_v1_region_proto_rawDesc = "" +
 	"\tnext_path\x18\x02 \x01(\fR\bnextPath\x1aK\n" +
 	"\bPathRule\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12+\n" +
-	"\x04rule\x18\x02 \x01(\v2\x17.fedstore.v1.RegionRuleR\x04rule\"\xb8\x01\n" +
+	"\x04rule\x18\x02 \x01(\v2\x17.fedstore.v1.RegionRuleR\x04rule\"\x9d\x01\n" +
 	"\x0fAgentRuleInodes\x12<\n" +
-	"\aentries\x18\x01 \x03(\v2\".fedstore.v1.AgentRuleInodes.EntryR\aentries\x1ag\n" +
+	"\aentries\x18\x01 \x03(\v2\".fedstore.v1.AgentRuleInodes.EntryR\aentries\x1aL\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x19\n" +
-	"\bbirth_ns\x18\x03 \x01(\x03R\abirthNs\x12\x19\n" +
-	"\bctime_ns\x18\x04 \x01(\x03R\actimeNs*`\n" +
+	"\bbirth_ns\x18\x03 \x01(\x03R\abirthNs*`\n" +
 	"\rNarrowingStep\x12\x18\n" +
 	"\x14NARROWING_STEP_BEGIN\x10\x00\x12\x1a\n" +
 	"\x16NARROWING_STEP_CONFIRM\x10\x01\x12\x19\n" +

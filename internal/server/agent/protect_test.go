@@ -20,6 +20,7 @@ import (
 type stallingCore struct {
 	pb.UnimplementedSnapshotsServer
 	pb.UnimplementedRegionsServer
+	pb.UnimplementedBlobsServer
 	lastStageID atomic.Uint64
 }
 
@@ -39,9 +40,11 @@ func (c *stallingCore) CommitSnapshot(_ *pb.CommitSnapshotRequest, stream pb.Sna
 	return stream.Send(&pb.CommitSnapshotProgress{IsAborted: true})
 }
 
-func (c *stallingCore) ResolveRegions(
-	ctx context.Context, _ *pb.ResolveRegionsRequest,
-) (*pb.ResolveRegionsResponse, error) {
+func (c *stallingCore) ResolveRegions(context.Context, *pb.ResolveRegionsRequest) (*pb.ResolveRegionsResponse, error) {
+	return &pb.ResolveRegionsResponse{SupportsRules: true, UniformRegion: "valley"}, nil
+}
+
+func (c *stallingCore) PlanBlobs(ctx context.Context, _ *pb.PlanBlobsRequest) (*pb.PlanBlobsResponse, error) {
 	<-ctx.Done()
 	return nil, ctx.Err()
 }
@@ -52,6 +55,7 @@ func TestProtectDoesNotWaitForTheUploadOfARepeatedStage(t *testing.T) {
 	f := newFixture(t, func(server grpc.ServiceRegistrar) {
 		pb.RegisterSnapshotsServer(server, core)
 		pb.RegisterRegionsServer(server, core)
+		pb.RegisterBlobsServer(server, core)
 	})
 	f.activateVersion()
 	f.requirePublish()

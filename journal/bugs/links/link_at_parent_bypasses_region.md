@@ -15,7 +15,7 @@ target. The search ignores changes outside the restricted paths.
 **Cost.** A protect of a whole collection with links and rules now lists the rules too. Every such protect takes one `stat` for
 each directory above a rule. Not timed.
 
-**Not changed.** A directory that is moved without a link takes no rule with it.
+**Later.** A rule also [follows a rename](../regions/renamed_directory_leaves_its_region.md).
 
 **Tests.** `TestRegions//a_rule_follows_a_link_that_has_replaced_its_parent`,
 `test/reproductions/placement/link_at_parent_bypasses_region.py`.

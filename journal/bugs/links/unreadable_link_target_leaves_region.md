@@ -31,4 +31,4 @@ The first `protect` that reads the link moves its target.
 
 **Tests.** `TestRegions//an_indexed_link_binds_its_target_while_it_cannot_be_read` and
 `test/reproductions/placement/unreadable_indexed_link_target_leaves_region.py`.
-`TestLimitUnreadableLinkBindsItsTargetOnlyOnceRead` has the limit, and an indexed link after the loss of the stat cache.
+`TestUnreadableRestrictedPathRefusesWiderSaves` has the [later fix](unindexed_unreadable_link_target_leaves_region.md), and an indexed link after the loss of the stat cache.

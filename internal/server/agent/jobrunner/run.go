@@ -145,6 +145,7 @@ func (r *Runner) runAttempt(ctx context.Context, attempt *pb.JobAttempt, lock *j
 func (r *Runner) newAttemptOptions(attempt *pb.JobAttempt) protectjob.Attempt {
 	limit := attempt.Job.Options.LimitBytesPerSecond
 	options := protectjob.Attempt{JobID: attempt.Job.Id, LogIndex: attempt.LogIndex, IsRepetition: attempt.Job.CurrentRun.Number > 1}
+	options.IsScheduled = attempt.Job.Options.IntervalNs != 0
 	options.IsForWholeProject = attempt.Job.Options.ProjectItemVersion != nil
 	bytesPerSecond := r.runtime.Trust.GetSite(r.runtime.Principal.Site).GetLinkBytesPerSecond()
 	if limit != 0 {

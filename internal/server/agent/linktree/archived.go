@@ -17,34 +17,47 @@ import (
 // maxRequestPathBytes bounds the paths of one pb.ArchivedNodesRequest.
 const maxRequestPathBytes = 1 << 20
 
-// currentTree is a collection's file system together with its archived entries that have no original.
-type currentTree struct {
+// CurrentTree is a collection's file system together with its archived entries that have no original.
+type CurrentTree struct {
 	OriginTree
 	// scanPaths updates the index, which hides an archived entry until it has the deletion of the original.
 	scanPaths func(targets map[string]scan.Scope) error
-	// isRequested has the paths about which a core has been asked. lacksArchive is set once it has found no archive.
-	isRequested  map[string]bool
-	lacksArchive bool
+	// isRequested has the paths about which a core has been asked. Its first answer sets hasArchive or lacksArchive.
+	isRequested              map[string]bool
+	hasArchive, lacksArchive bool
 }
 
-func newCurrentTree(origin OriginTree, scanPaths func(map[string]scan.Scope) error) *currentTree {
+func NewCurrentTree(origin OriginTree, scanPaths func(map[string]scan.Scope) error) *CurrentTree {
 	origin.archivedNodes = map[string]symlink.Node{}
-	return &currentTree{OriginTree: origin, scanPaths: scanPaths, isRequested: map[string]bool{}}
+	return &CurrentTree{OriginTree: origin, scanPaths: scanPaths, isRequested: map[string]bool{}}
 }
 
 // HasArchivedLinks reports whether subtree, which has been scanned, has an archived symbolic link without an original.
 func HasArchivedLinks(ctx context.Context, u *indexer.Updater, collection *pb.Collection, subtree string) (bool, error) {
-	tree := newCurrentTree(OriginTree{Updater: u, Collection: collection}, nil)
+	tree := NewCurrentTree(OriginTree{Updater: u, Collection: collection}, nil)
 	paths, err := tree.listArchivedLinks(ctx, map[string]scan.Scope{subtree: scan.ScopeSubtree})
 	return len(paths) > 0, err
 }
 
 // ScanLinks visits the indexed links within subtrees, which have been scanned, and then the archived ones.
-func (t *currentTree) ScanLinks(ctx context.Context, subtrees map[string]scan.Scope, visit func(paths []string) error) error {
+func (t *CurrentTree) ScanLinks(ctx context.Context, subtrees map[string]scan.Scope, visit func(paths []string) error) error {
 	archivedPaths, err := t.listArchivedLinks(ctx, subtrees)
 	if err == nil {
-		err = scanLinkBatches(t.Job, subtrees, visit)
+		err = t.OriginTree.ScanLinks(ctx, subtrees, visit)
 	}
+	return visitLinkBatches(archivedPaths, err, visit)
+}
+
+// ArchivedLinks is a CurrentTree whose ScanLinks omits the links that have an original.
+type ArchivedLinks struct{ *CurrentTree }
+
+func (t ArchivedLinks) ScanLinks(ctx context.Context, subtrees map[string]scan.Scope, visit func(paths []string) error) error {
+	archivedPaths, err := t.listArchivedLinks(ctx, subtrees)
+	return visitLinkBatches(archivedPaths, err, visit)
+}
+
+// visitLinkBatches returns err if that is not nil.
+func visitLinkBatches(archivedPaths []string, err error, visit func(paths []string) error) error {
 	for batch := range slices.Chunk(archivedPaths, LinkBatchCount) {
 		if err == nil {
 			err = visit(batch)
@@ -55,7 +68,7 @@ func (t *currentTree) ScanLinks(ctx context.Context, subtrees map[string]scan.Sc
 
 // listArchivedLinks returns the links without an original within subtrees, which have been scanned. It returns none for the
 // root, since no link leads out of that.
-func (t *currentTree) listArchivedLinks(ctx context.Context, subtrees map[string]scan.Scope) ([]string, error) {
+func (t *CurrentTree) listArchivedLinks(ctx context.Context, subtrees map[string]scan.Scope) ([]string, error) {
 	scopes := slices.DeleteFunc(listOutermostPaths(subtrees), func(path string) bool {
 		return path == "" || subtrees[path]&scan.ScopeSubtree == 0
 	})
@@ -63,7 +76,7 @@ func (t *currentTree) listArchivedLinks(ctx context.Context, subtrees map[string
 }
 
 // loadNodes adds the results for paths to t.archivedNodes, and returns their paths in byte order.
-func (t *currentTree) loadNodes(ctx context.Context, paths []string, newRequest func([][]byte) *pb.ArchivedNodesRequest) ([]string, error) {
+func (t *CurrentTree) loadNodes(ctx context.Context, paths []string, newRequest func([][]byte) *pb.ArchivedNodesRequest) ([]string, error) {
 	isLoaded := map[string]bool{}
 	for len(paths) > 0 && !t.lacksArchive {
 		var batch [][]byte
@@ -78,35 +91,47 @@ func (t *currentTree) loadNodes(ctx context.Context, paths []string, newRequest 
 		if err != nil {
 			return nil, err
 		}
-		t.lacksArchive = !hasArchive
+		t.hasArchive, t.lacksArchive = hasArchive, !hasArchive
 	}
 	return slices.Sorted(maps.Keys(isLoaded)), nil
 }
 
 // ResolveLinks continues each chain that dangles in the file system among the archived entries.
-func (t *currentTree) ResolveLinks(ctx context.Context, paths []string) ([]ResolvedLink, error) {
+func (t *CurrentTree) ResolveLinks(ctx context.Context, paths []string) ([]ResolvedLink, error) {
 	for {
 		links, err := t.OriginTree.ResolveLinks(ctx, paths)
 		if err != nil || t.lacksArchive {
 			return links, err
 		}
 		absentPaths, deleted, err := t.listAbsentPaths(links)
+		if err == nil && len(deleted) > 0 && !t.hasArchive {
+			// Without an archive, the index need not change.
+			if _, err := t.loadNodes(ctx, absentPaths[:1], newPathsRequest); err != nil || t.lacksArchive {
+				return links, err
+			}
+			clear(t.isRequested)
+			continue
+		}
 		if err == nil && len(deleted) > 0 {
 			err = t.scanPaths(deleted)
 		}
 		if err != nil {
 			return nil, err
 		}
-		loaded, err := t.loadNodes(ctx, absentPaths, func(batch [][]byte) *pb.ArchivedNodesRequest { return &pb.ArchivedNodesRequest{Paths: batch} })
+		loaded, err := t.loadNodes(ctx, absentPaths, newPathsRequest)
 		if err != nil || len(loaded) == 0 {
 			return links, err
 		}
 	}
 }
 
+func newPathsRequest(paths [][]byte) *pb.ArchivedNodesRequest {
+	return &pb.ArchivedNodesRequest{Paths: paths}
+}
+
 // listAbsentPaths returns the paths that the dangling ones of links would visit next, unless they have been requested.
 // deleted has those at which a chain has stopped although the index has them.
-func (t *currentTree) listAbsentPaths(links []ResolvedLink) (absentPaths []string, deleted map[string]scan.Scope, _ error) {
+func (t *CurrentTree) listAbsentPaths(links []ResolvedLink) (absentPaths []string, deleted map[string]scan.Scope, _ error) {
 	deleted = map[string]scan.Scope{}
 	for _, link := range links {
 		if !errors.Is(link.Err, symlink.ErrDangling) || link.IsBlocked {

@@ -59,6 +59,18 @@ func (c *Closure) AddLink(link ResolvedLink, includesAncestors bool) {
 	}
 }
 
+// SelectOverlapping returns, in byte order, those of paths that are within or above a subtree or a target.
+func (c *Closure) SelectOverlapping(paths map[string]bool) []string {
+	if len(paths) == 0 {
+		return nil
+	}
+	ancestors := ListAncestors(slices.Collect(maps.Keys(c.covered)))
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(paths)), func(path string) bool {
+		_, isAncestor := slices.BinarySearch(ancestors, path)
+		return !isAncestor && !IsCovered(c.covered, path)
+	})
+}
+
 // FollowAncestorLinks adds the paths at which the pending subtrees are now, because a link to a directory has replaced
 // one of their ancestors in tree.
 func (c *Closure) FollowAncestorLinks(ctx context.Context, tree Tree) error {

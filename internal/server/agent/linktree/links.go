@@ -94,7 +94,7 @@ func ScanLinkTargets(
 	defer release()
 	covered, pending := maps.Clone(update.Targets), update.Targets
 	update.ConfirmsEpoch, update.IsIndexEmpty = false, false
-	tree := newCurrentTree(OriginTree{Updater: u, Collection: update.Collection, Job: job}, func(targets map[string]scan.Scope) (err error) {
+	tree := NewCurrentTree(OriginTree{Updater: u, Collection: update.Collection, Job: job}, func(targets map[string]scan.Scope) (err error) {
 		update.Targets = targets
 		position, err = u.UpdateIndex(ctx, update)
 		return err

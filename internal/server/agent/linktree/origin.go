@@ -26,7 +26,7 @@ type OriginTree struct {
 	Job scan.Job
 	// PrefersIndex takes each indexed entry from the index. FallsBackToIndex does so for those that cannot be read.
 	PrefersIndex, FallsBackToIndex bool
-	// IsUnscanned makes ScanLinks find the links that the index lacks too.
+	// IsUnscanned makes ScanLinks find the links that the index lacks too, and pass what it cannot read to Job.ReportFailure.
 	IsUnscanned bool
 	// archivedNodes stand for entries that the file system lacks.
 	archivedNodes map[string]symlink.Node
@@ -53,8 +53,7 @@ func (t OriginTree) findChangedLinks(ctx context.Context, subtrees map[string]sc
 	var mutex sync.Mutex
 	job, isChanged := t.Job, map[string]bool{}
 	job.Mode, job.Counts = scan.ModeDetect, &scan.Counts{}
-	// The request does not name these paths.
-	job.ReportFailure, job.ReportUnstable, job.ReportOmission = func(string, error) {}, func(string) {}, nil
+	job.ReportUnstable, job.ReportOmission = func(string) {}, nil
 	job.Submit = func(_ context.Context, changes []statcache.Change) error {
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -70,6 +69,43 @@ func (t OriginTree) findChangedLinks(ctx context.Context, subtrees map[string]sc
 		return nil, err
 	}
 	return isChanged, nil
+}
+
+// FindUnreadablePath returns the first of paths that may be or contain a link whose text cannot be read. cause is nil if
+// there is none.
+func (t OriginTree) FindUnreadablePath(ctx context.Context, paths []string) (path string, cause, _ error) {
+	if len(paths) == 0 {
+		return "", nil, nil
+	}
+	var foundPath string
+	var foundCause error
+	err := t.Job.Tasks.RunTask(ctx, func() error {
+		for i := 0; i < len(paths) && foundCause == nil && ctx.Err() == nil; i++ {
+			t.WorkCount.Add(1)
+			if err := t.checkReadable(paths[i]); err != nil && !dataset.IsAbsent(err) && !errors.Is(err, syscall.ENAMETOOLONG) {
+				foundPath, foundCause = paths[i], err
+			}
+		}
+		return ctx.Err()
+	})
+	if err != nil {
+		return "", nil, err
+	}
+	return foundPath, foundCause, nil
+}
+
+func (t OriginTree) checkReadable(path string) error {
+	if path != "" {
+		if node, err := t.readNode(path); err != nil || !node.Type.IsDirectory() {
+			return err
+		}
+	}
+	directory, err := t.Job.Root.OpenDirectory(path)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return directory.ListEntries(func([]dataset.Entry) bool { return true })
 }
 
 // ResolveLinks returns one result for each of paths.

@@ -92,8 +92,8 @@ type ProgressSink interface {
 type Attempt struct {
 	// JobID and LogIndex are the log indexes at which the job and the attempt began.
 	JobID, LogIndex uint64
-	// IsRepetition is set for the runs of a schedule after the first.
-	IsRepetition bool
+	// IsScheduled is set for the runs of a schedule, and IsRepetition for those after the first.
+	IsScheduled, IsRepetition bool
 	// IsForWholeProject is set if the request's path is a collection's name that the user has not given.
 	IsForWholeProject bool
 	// These are as in protect.Job.
@@ -178,7 +178,7 @@ func (j *protectJob) saveTarget(ctx context.Context, target *protectTarget) erro
 			return err
 		}
 	}
-	policy, err := j.service.regions.BeginPolicy(ctx, j.request, &target.Target)
+	policy, err := j.service.regions.BeginPolicy(ctx, j.request, &target.Target, j.attempt.IsScheduled)
 	if err != nil {
 		return err
 	}
@@ -189,6 +189,9 @@ func (j *protectJob) saveTarget(ctx context.Context, target *protectTarget) erro
 		err = cmp.Or(policy.LinkErr, j.saveListedFiles(ctx, target, policy))
 	} else {
 		err = j.saveSnapshot(ctx, target, policy)
+	}
+	if err == nil {
+		err = policy.RecordRuleInodes(ctx) // The rules now include those of link targets and renamed paths.
 	}
 	if err != nil {
 		return policy.CancelIfRefused(ctx, err)

@@ -193,7 +193,7 @@ func (j *protectJob) scanInEpoch(
 		return err
 	}
 	update.LargeFiles = nil // Nothing may repeat the scan once it is being staged.
-	incoming, err := target.links.FindIncomingLinks(ctx, update, update.Targets)
+	incoming, err := target.links.FindIncomingLinks(ctx, update, update.Targets, failed.paths)
 	if err != nil {
 		return err
 	}

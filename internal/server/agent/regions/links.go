@@ -32,7 +32,7 @@ type LinkRegions struct {
 func newPendingLinkRegions(p *Policy) *LinkRegions {
 	return &LinkRegions{regionByTarget: map[string]string{}, policy: &Policy{
 		service: p.service, core: p.core, collection: p.collection, rules: p.getRules(), refusals: p.refusals,
-		loadRules: p.loadRules,
+		bounds: p.bounds, loadRules: p.loadRules,
 	}}
 }
 
@@ -52,7 +52,20 @@ func (l *LinkRegions) BindLinkTargets(ctx context.Context, update indexer.Update
 		return err
 	}
 	defer release()
-	return l.bindSubtrees(ctx, job, linktree.OriginTree{Updater: u, Collection: p.collection, Job: job, FallsBackToIndex: true}, paths)
+	return l.bindSubtrees(ctx, job, p.newCurrentTree(ctx, update, job, false), paths)
+}
+
+// newCurrentTree returns the tree in which present and archived links pass on their regions. job comes from PrepareJob.
+func (p *Policy) newCurrentTree(ctx context.Context, update indexer.Update, job scan.Job, isUnscanned bool) *linktree.CurrentTree {
+	u := p.service.indexer.GetUpdater(p.collection.Name)
+	origin := linktree.OriginTree{Updater: u, Collection: p.collection, Job: job, FallsBackToIndex: true, IsUnscanned: isUnscanned}
+	// The request need not name these paths.
+	update.Job = scan.Job{Counts: &scan.Counts{}, ReportFailure: func(string, error) {}, ReportUnstable: func(string) {}}
+	return linktree.NewCurrentTree(origin, func(targets map[string]scan.Scope) error {
+		update.Targets = targets
+		_, err := u.UpdateIndex(ctx, update)
+		return err
+	})
 }
 
 // bindSubtrees binds the targets of the links that tree has within paths. job comes from PrepareJob.
@@ -249,6 +262,9 @@ func (l *LinkRegions) beginRules(ctx context.Context, linkRegion string, targets
 			return nil, err
 		}
 	}
+	for i, target := range targets {
+		p.bounds.addBound(target, required[i])
+	}
 	return boundPaths, nil
 }
 
@@ -290,7 +306,7 @@ func (l *LinkRegions) newPolicy(requestedRegion string) *Policy {
 	p := l.policy
 	return &Policy{
 		service: p.service, core: p.core, collection: p.collection, requestedRegion: requestedRegion,
-		staysPending: p.requestedRegion == "",
+		staysPending: p.requestedRegion == "", isScheduled: p.isScheduled,
 	}
 }
 

@@ -53,7 +53,7 @@ func (p *Policy) BindProjectLinks(ctx context.Context, reportFailure func(path s
 		}
 		if err == nil {
 			l.ruleSet = nil // It lacks the rules that bindSubtrees has begun.
-			incoming, err = l.FindIncomingLinks(ctx, update, nil)
+			incoming, err = l.FindIncomingLinks(ctx, update, nil, nil)
 		}
 		return err
 	})

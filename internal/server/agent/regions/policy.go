@@ -2,6 +2,7 @@
 package regions
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"sync"
@@ -62,11 +63,14 @@ type Policy struct {
 	isForPublish    bool
 	// staysPending is set if no confirmation follows, so that the first step must move the data.
 	staysPending bool
+	// isScheduled is set for a run of a schedule, whose request outlasts a refusal.
+	isScheduled bool
 	// ReportPosition, if set, receives a position that includes the rules and moves of a confirmed narrowing.
 	ReportPosition func(*pb.Position)
 	// loadRules sets rules, once.
 	loadRules func() error
 	refusals  *regionRefusals
+	bounds    *regionBounds
 	// LinkErr is the error of BindProjectLinks. If it is set, only files that have a copy are saved.
 	LinkErr error
 
@@ -78,10 +82,15 @@ type Policy struct {
 // BeginPolicy precedes the scan and the uploads for target. Without a
 // requested region it returns at once. ctx must last until ConfirmRegions has returned.
 func (s *Service) BeginPolicy(
-	ctx context.Context, request *pb.ProtectRequest, target *Target,
+	ctx context.Context, request *pb.ProtectRequest, target *Target, isScheduled bool,
 ) (*Policy, error) {
 	p := s.NewPolicy(request, target)
-	return p, p.beginNarrowing(ctx)
+	p.isScheduled = isScheduled && request.Region != ""
+	err := p.beginNarrowing(ctx)
+	if request.Region != "" && (err == nil || isScheduled && errcode.Get(err) == errcode.Placement) {
+		err = cmp.Or(err, p.RecordRuleInodes(ctx))
+	}
+	return p, err
 }
 
 func (s *Service) NewPolicy(request *pb.ProtectRequest, target *Target) *Policy {
@@ -143,7 +152,7 @@ func (s *Service) NarrowCollection(
 }
 
 func (p *Policy) beginNarrowing(ctx context.Context) error {
-	p.core, p.refusals = pb.NewRegionsClient(p.service.runtime.Core), &regionRefusals{}
+	p.core, p.refusals, p.bounds = pb.NewRegionsClient(p.service.runtime.Core), &regionRefusals{}, newRegionBounds()
 	p.loadRules = once.NewValue(func() error {
 		_, err := p.requestRegions(ctx, nil, 0)
 		if err == nil && !p.isForPublish {
@@ -172,7 +181,9 @@ func (p *Policy) SaveFiles(ctx context.Context, job protect.Job) error {
 		if err := p.loadRules(); err != nil {
 			return nil, 0, err
 		}
-		return p.resolveRegions(ctx, files, isOutdated)
+		regions, regionVersion, err := p.resolveRegions(ctx, files, isOutdated)
+		p.applyBounds(files, regions)
+		return regions, regionVersion, err
 	}
 	return protect.RunByRegion(ctx, job)
 }
@@ -206,10 +217,10 @@ func (p *Policy) ConfirmRegions(ctx context.Context) error {
 }
 
 // CancelIfRefused returns err. If that is a refusal, it first drops the request's unconfirmed rules, which
-// would otherwise make later protects fail too. An interrupted narrowing keeps them, and so does a failed
+// would otherwise make later protects fail too. An interrupted narrowing keeps them, and so do a schedule and a failed
 // cancellation, whose error makes the client repeat the request.
 func (p *Policy) CancelIfRefused(ctx context.Context, err error) error {
-	if errcode.Get(err) == errcode.Placement && p.requestedRegion != "" {
+	if errcode.Get(err) == errcode.Placement && p.requestedRegion != "" && !p.isScheduled {
 		if cancelErr := p.runStep(ctx, pb.NarrowingStep_NARROWING_STEP_CANCEL); cancelErr != nil {
 			return errcode.New(errcode.Unavailable, "%s; region %q stays pending, because its cancellation failed: %s",
 				err.Error(), p.requestedRegion, cancelErr.Error())

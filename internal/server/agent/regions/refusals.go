@@ -1,6 +1,7 @@
 package regions
 
 import (
+	"cmp"
 	"iter"
 	"sync"
 
@@ -47,8 +48,8 @@ func (r *regionRefusals) findRefusal(path []byte) error {
 	return nil
 }
 
-// OmitRefusedFiles passes the files within p.refusals to reportFailure instead of yielding them. Directories stay,
-// because a snapshot needs them for the existing copies.
+// OmitRefusedFiles passes the files within p.refusals, and the possible targets of unreadable links, to reportFailure instead
+// of yielding them. Directories stay, because a snapshot needs them for the existing copies.
 func (p *Policy) OmitRefusedFiles(
 	files iter.Seq2[*pb.FileVersion, error], reportFailure func(path string, err error),
 ) iter.Seq2[*pb.FileVersion, error] {
@@ -57,7 +58,7 @@ func (p *Policy) OmitRefusedFiles(
 			if err == nil {
 				err = p.loadRules()
 			}
-			if refusal := p.refusals.findRefusal(file.GetPath()); err == nil && refusal != nil && !file.Type.IsDirectory() {
+			if refusal := cmp.Or(p.refusals.findRefusal(file.GetPath()), p.findPossibleLink(file.GetPath())); err == nil && refusal != nil && !file.Type.IsDirectory() {
 				reportFailure(string(file.Path), refusal)
 			} else if !yield(file, err) {
 				return

@@ -35,6 +35,7 @@ func TestRefusedRepetitionFailsOnlyItsOwnFiles(t *testing.T) {
 	runtime := transporttest.NewFederation(t, site).NewServer(agentPrincipal).Runtime
 	policy := &Policy{
 		service: newTestService(&collections.Registry{Runtime: runtime}), core: restoredRegionsClient{}, refusals: &regionRefusals{},
+		bounds:     newRegionBounds(),
 		collection: &pb.Collection{Name: collectionName, Region: transporttest.Region},
 	}
 	record := &pb.AgentNarrowings{}

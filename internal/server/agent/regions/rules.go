@@ -17,11 +17,15 @@ type ruleSet struct {
 }
 
 // loadRuleSet returns the rules as of the first call.
-func (l *LinkRegions) loadRuleSet(ctx context.Context) (*ruleSet, error) {
-	if l.ruleSet != nil {
-		return l.ruleSet, nil
+func (l *LinkRegions) loadRuleSet(ctx context.Context) (_ *ruleSet, err error) {
+	if l.ruleSet == nil {
+		l.ruleSet, err = l.policy.listRules(ctx)
 	}
-	p, rules := l.policy, &ruleSet{map[string]map[string]scan.Scope{}, map[string]string{}}
+	return l.ruleSet, err
+}
+
+func (p *Policy) listRules(ctx context.Context) (*ruleSet, error) {
+	rules := &ruleSet{map[string]map[string]scan.Scope{}, map[string]string{}}
 	request := &pb.ListRegionRulesRequest{CollectionId: p.collection.Id, MinLogIndex: p.getRules().LogIndex}
 	for hasMore := true; hasMore; hasMore = len(request.FirstPath) > 0 {
 		page, err := protect.CallCore(ctx, p.core.ListRegionRules, request)
@@ -38,7 +42,6 @@ func (l *LinkRegions) loadRuleSet(ctx context.Context) (*ruleSet, error) {
 		}
 		request.FirstPath = page.GetNextPath()
 	}
-	l.ruleSet = rules
 	return rules, nil
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 // An unreadable directory looks the same with and without a new link.
-func TestLimitUnreadableLinkBindsItsTargetOnlyOnceRead(t *testing.T) {
+func TestUnreadableRestrictedPathRefusesWiderSaves(t *testing.T) {
 	t.Parallel()
 	if !simtest.RunWithFileModes(t) {
 		return
@@ -27,10 +27,11 @@ func TestLimitUnreadableLinkBindsItsTargetOnlyOnceRead(t *testing.T) {
 	require.NoError(t, f.federation.ResumeTarget(t.Context(), ownerSite+"-agent"))
 	f.deleteStatCache()
 
-	f.requireExit(0, "protect", "survey:objects")
+	require.Contains(t, f.requireExit(6, "protect", "survey:objects"), `cannot read "n"`)
+	require.Contains(t, f.requireExit(6, "protect", "survey:objects/unseen"), `cannot read "n"`)
 	require.NoError(t, os.Chmod(filepath.Join(directory, "n"), 0o755))
 	f.requireRegion("north", "survey:objects/indexed")
-	f.requireRegion("valley", "survey:objects/unseen")
+	f.requireRegion("", "survey:objects/unseen")
 
 	f.requireExit(0, "protect", "survey:objects")
 	f.requireStoredInRegion("north", "survey", "objects/unseen", []byte("survey:objects/unseen"))

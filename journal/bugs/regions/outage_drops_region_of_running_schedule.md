@@ -1,0 +1,17 @@
+# An outage drops the region of a schedule
+
+**Found by** an independent test (a model).
+
+**How it showed.** The first run of a schedule with `--region` failed because a store was down. A plain `protect` then saved the
+path elsewhere.
+
+**Cause.** Every refusal cancelled the pending rule, although the request of a schedule goes on.
+
+**Fix.** A run of a schedule cancels no rule, and the core lets no other request cancel one within the path of a schedule that
+has yet to succeed.
+
+**Cost.** The rule stays pending after the schedule is cancelled, as after an interrupted narrowing.
+
+**Not changed.** The rule begins with the first run, not when the schedule is accepted.
+
+**Tests.** `TestScheduleCancelsNoRule`, `TestRefusalKeepsThePendingRuleOfASchedule`, `outage_drops_region_of_running_schedule.py`.
