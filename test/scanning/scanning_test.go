@@ -5,6 +5,7 @@ package scanning
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -101,9 +102,14 @@ func checkCredentials(c *collection) {
 	secrets["s3.env"] = c.RunAsUser(t, owner, "s3", "credentials").Stdout
 	secrets["s3.json"] = c.RunAsUser(t, owner, "s3", "credentials", "--json").Stdout
 	secrets["console-link"] = c.RunAsUser(t, owner, "console").Stdout
+	c.RunAsUser(t, owner, "project", "create", "reviewed")
+	c.RunAsUser(t, owner, "project", "tag", "reviewed", "v1")
+	secrets["guest-url"] = c.RunAsUser(t, owner, "guest", "create", "reviewed", "--tag", "v1", "--expires", "1d").Stdout
+	secrets["guest.json"] = c.RunAsUser(t, owner, "guest", "create", "reviewed", "--tag", "v1", "--expires", "1d", "--json").Stdout
+	secrets["cookies.txt"] = []byte("#HttpOnly_gateway\tFALSE\t/\tTRUE\t0\t__Host-fedstore-session\t" + rand.Text())
 	secrets["gateway.toml"] = []byte("state_directories = ['/a']\n\n[oidc]\nclient_id = 'a'\nclient_secret = 'b'\n")
 	c.writeFiles("user-token")
-	c.WriteFiles(t, c.name, map[string][]byte{"notes": []byte("Prefixes: fedstore-user-v1. and FS2AAAAAA")})
+	c.WriteFiles(t, c.name, map[string][]byte{"notes": []byte("Prefixes: fedstore-user-v1., /_guest/SECRET and FS2AAAAAA")})
 	c.runPublish()
 	c.requirePaths("data", "notes", "user-token")
 

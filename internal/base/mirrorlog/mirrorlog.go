@@ -25,6 +25,8 @@ import (
 type Log struct {
 	directories []string
 	disks       []diskguard.Directory
+	// owners is nil without WithOwnerCheck.
+	owners *ownerCheck
 }
 
 // File is one file of a Log.
@@ -55,12 +57,22 @@ func New(stateDirectories []string, name string) *Log {
 // ApplyToDisks calls operation for all disks concurrently. It returns the number of calls that
 // succeeded, and the errors of the others. A call on a hung disk may outlive it.
 func (l *Log) ApplyToDisks(operation func(diskIndex int, directory string) error) (successCount int, _ error) {
-	return l.runConcurrently(func(diskIndex int, directory string) error {
+	return l.runOnOwnDisks(func(diskIndex int, directory string) error {
 		return l.disks[diskIndex].RunCall(func() error { return operation(diskIndex, directory) })
 	})
 }
 
-// runConcurrently is ApplyToDisks for an operation that guards its own calls.
+// runOnOwnDisks is ApplyToDisks for an operation that guards its own calls.
+func (l *Log) runOnOwnDisks(operation func(diskIndex int, directory string) error) (successCount int, _ error) {
+	return l.runConcurrently(func(diskIndex int, directory string) error {
+		if err := l.checkOwner(diskIndex); err != nil {
+			return err
+		}
+		return operation(diskIndex, directory)
+	})
+}
+
+// runConcurrently is runOnOwnDisks for an operation on open files, which stay on their disks.
 func (l *Log) runConcurrently(operation func(diskIndex int, directory string) error) (successCount int, _ error) {
 	failures := make([]error, len(l.directories))
 	var group sync.WaitGroup
@@ -76,6 +88,9 @@ func (l *Log) runConcurrently(operation func(diskIndex int, directory string) er
 func (l *Log) ListFiles() []File {
 	copiesByName := map[string][]Copy{}
 	for diskIndex, directory := range l.directories {
+		if l.checkOwner(diskIndex) != nil {
+			continue
+		}
 		disk := l.disks[diskIndex]
 		// A failed disk contributes nothing.
 		infos, _ := diskguard.CallIn(disk, func() (infos []fs.FileInfo, _ error) {
@@ -119,7 +134,7 @@ func (l *Log) RemoveFilesBefore(firstRetainedName string) error {
 // existing bytes, which may be the only intact ones, and skips the rest of a disk after its first error.
 // It may run beside a Writer, provided that files omits the Writer's file.
 func (l *Log) ExtendCopies(files []File) error {
-	_, err := l.runConcurrently(func(diskIndex int, directory string) error {
+	_, err := l.runOnOwnDisks(func(diskIndex int, directory string) error {
 		for _, file := range files {
 			if err := extendCopy(l.disks[diskIndex], filepath.Join(directory, file.Name), file.Copies[0]); err != nil {
 				return err

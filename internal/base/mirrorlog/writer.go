@@ -19,7 +19,7 @@ type Writer struct {
 // Writer, and the errors of the other disks. The header is durable after the first append.
 func (l *Log) CreateFile(name string, header []byte) (*Writer, error) {
 	w := &Writer{log: l, copies: make([]*os.File, len(l.directories))}
-	_, err := l.runConcurrently(func(diskIndex int, directory string) (err error) {
+	_, err := l.runOnOwnDisks(func(diskIndex int, directory string) (err error) {
 		w.copies[diskIndex], err = l.disks[diskIndex].OpenFile(func() (*os.File, error) {
 			return openCopy(filepath.Join(directory, name), createNew)
 		})

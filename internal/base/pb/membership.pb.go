@@ -865,9 +865,11 @@ func (x *SiteAdmission) GetDeclaredVersion() uint32 {
 type GetDirectoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// When set, the call blocks until the version is greater or the server's poll timeout passes.
-	AfterVersion  uint64 `protobuf:"varint,1,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AfterVersion uint64 `protobuf:"varint,1,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
+	// When set, the reply has every change that was committed this long before the call. Cores before version 5 ignore it.
+	MaxStalenessNs int64 `protobuf:"varint,500,opt,name=max_staleness_ns,json=maxStalenessNs,proto3" json:"max_staleness_ns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetDirectoryRequest) Reset() {
@@ -903,6 +905,13 @@ func (*GetDirectoryRequest) Descriptor() ([]byte, []int) {
 func (x *GetDirectoryRequest) GetAfterVersion() uint64 {
 	if x != nil {
 		return x.AfterVersion
+	}
+	return 0
+}
+
+func (x *GetDirectoryRequest) GetMaxStalenessNs() int64 {
+	if x != nil {
+		return x.MaxStalenessNs
 	}
 	return 0
 }
@@ -2099,9 +2108,10 @@ const file_fedstore_v1_membership_proto_rawDesc = "" +
 	"\tapprovals\x18\x05 \x03(\tR\tapprovals\x12\x1a\n" +
 	"\badmitted\x18\x06 \x01(\bR\badmitted\x126\n" +
 	"\x17required_approval_count\x18\a \x01(\rR\x15requiredApprovalCount\x12)\n" +
-	"\x10declared_version\x18\b \x01(\rR\x0fdeclaredVersion\":\n" +
+	"\x10declared_version\x18\b \x01(\rR\x0fdeclaredVersion\"e\n" +
 	"\x13GetDirectoryRequest\x12#\n" +
-	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"r\n" +
+	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\x12)\n" +
+	"\x10max_staleness_ns\x18\xf4\x03 \x01(\x03R\x0emaxStalenessNs\"r\n" +
 	"\x11InviteSiteRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12(\n" +
 	"\x10token_public_key\x18\x02 \x01(\fR\x0etokenPublicKey\x12\x1f\n" +

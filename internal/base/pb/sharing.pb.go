@@ -737,8 +737,10 @@ type TransferApproval struct {
 	TimeNs int64 `protobuf:"varint,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	// The site's Site.admin_revocation_index. Set when it is stored.
 	AdminRevocationIndex uint64 `protobuf:"varint,4,opt,name=admin_revocation_index,json=adminRevocationIndex,proto3" json:"admin_revocation_index,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Of an ApproveNamesRequest: the sorted owners whose names it covers. Set when it is stored.
+	AbsentOwners  []string `protobuf:"bytes,500,rep,name=absent_owners,json=absentOwners,proto3" json:"absent_owners,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TransferApproval) Reset() {
@@ -797,6 +799,13 @@ func (x *TransferApproval) GetAdminRevocationIndex() uint64 {
 		return x.AdminRevocationIndex
 	}
 	return 0
+}
+
+func (x *TransferApproval) GetAbsentOwners() []string {
+	if x != nil {
+		return x.AbsentOwners
+	}
+	return nil
 }
 
 type CollectionOptions struct {
@@ -2387,12 +2396,13 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"itemCounts\x12*\n" +
 	"\x10remaining_groups\x18\xac\x02 \x03(\tR\x0fremainingGroups\x123\n" +
 	"\x15is_transfer_requested\x18\xad\x02 \x01(\bR\x13isTransferRequested\x12B\n" +
-	"\vdescription\x18\xae\x02 \x01(\v2\x1f.fedstore.v1.ProjectDescriptionR\vdescription\"\x98\x01\n" +
+	"\vdescription\x18\xae\x02 \x01(\v2\x1f.fedstore.v1.ProjectDescriptionR\vdescription\"\xc4\x01\n" +
 	"\x10TransferApproval\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
 	"\tnew_owner\x18\x02 \x01(\tR\bnewOwner\x12\x17\n" +
 	"\atime_ns\x18\x03 \x01(\x03R\x06timeNs\x12:\n" +
-	"\x16admin_revocation_index\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x03R\x14adminRevocationIndex\"\xb5\x01\n" +
+	"\x16admin_revocation_index\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x03R\x14adminRevocationIndex\x12*\n" +
+	"\rabsent_owners\x18\xf4\x03 \x03(\tB\x04\x88\xb5\x18\x05R\fabsentOwners\"\xb5\x01\n" +
 	"\x11CollectionOptions\x12\x1d\n" +
 	"\n" +
 	"agent_site\x18\x01 \x01(\tR\tagentSite\x12\x1d\n" +

@@ -233,7 +233,9 @@ type ApproveNamesRequest struct {
 	// SITE or NAME@SITE. Empty selects every absent owner.
 	Owners string `protobuf:"bytes,2,opt,name=owners,proto3" json:"owners,omitempty"`
 	// NAME@SITE, who then confirms the names. Empty confirms them.
-	NewOwner      string `protobuf:"bytes,3,opt,name=new_owner,json=newOwner,proto3" json:"new_owner,omitempty"`
+	NewOwner string `protobuf:"bytes,3,opt,name=new_owner,json=newOwner,proto3" json:"new_owner,omitempty"`
+	// The owners that the approver has seen. If empty, the approval covers those who are absent when it is applied.
+	ListedOwners  []string `protobuf:"bytes,500,rep,name=listed_owners,json=listedOwners,proto3" json:"listed_owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +289,13 @@ func (x *ApproveNamesRequest) GetNewOwner() string {
 		return x.NewOwner
 	}
 	return ""
+}
+
+func (x *ApproveNamesRequest) GetListedOwners() []string {
+	if x != nil {
+		return x.ListedOwners
+	}
+	return nil
 }
 
 type ConfirmationResult struct {
@@ -974,7 +983,7 @@ var File_fedstore_v1_suspension_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_suspension_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfedstore/v1/suspension.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1ffedstore/v1/site_registry.proto\x1a\x19fedstore/v1/sharing.proto\"\xa2\x02\n" +
+	"\x1cfedstore/v1/suspension.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x19fedstore/v1/options.proto\x1a\x1ffedstore/v1/site_registry.proto\x1a\x19fedstore/v1/sharing.proto\"\xa2\x02\n" +
 	"\x11SuspensionCommand\x12*\n" +
 	"\x05actor\x18\x01 \x01(\v2\x14.fedstore.v1.SubjectR\x05actor\x12D\n" +
 	"\fconfirm_site\x18\x02 \x01(\v2\x1f.fedstore.v1.ConfirmSiteRequestH\x00R\vconfirmSite\x12G\n" +
@@ -987,12 +996,13 @@ const file_fedstore_v1_suspension_proto_rawDesc = "" +
 	"\x13ConfirmNamesRequest\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\fR\thistoryId\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"i\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\x95\x01\n" +
 	"\x13ApproveNamesRequest\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\fR\thistoryId\x12\x16\n" +
 	"\x06owners\x18\x02 \x01(\tR\x06owners\x12\x1b\n" +
-	"\tnew_owner\x18\x03 \x01(\tR\bnewOwner\"\xcf\x01\n" +
+	"\tnew_owner\x18\x03 \x01(\tR\bnewOwner\x12*\n" +
+	"\rlisted_owners\x18\xf4\x03 \x03(\tB\x04\x88\xb5\x18\x05R\flistedOwners\"\xcf\x01\n" +
 	"\x12ConfirmationResult\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12%\n" +
 	"\x0eapproval_count\x18\x02 \x01(\rR\rapprovalCount\x126\n" +
@@ -1154,6 +1164,7 @@ func file_fedstore_v1_suspension_proto_init() {
 		return
 	}
 	file_fedstore_v1_common_proto_init()
+	file_fedstore_v1_options_proto_init()
 	file_fedstore_v1_site_registry_proto_init()
 	file_fedstore_v1_sharing_proto_init()
 	file_fedstore_v1_suspension_proto_msgTypes[0].OneofWrappers = []any{

@@ -176,7 +176,19 @@ func (s *Store) Seal(renewsKey bool) (shareCount int, _ error) {
 			s.eraseShares(name)
 		}
 	}
+	if s.key != nil && createdID != "" && createdID != s.key.id {
+		s.eraseUnusedShares() // Full disks have prevented the replacement of the key.
+	}
 	return shareCount, nil
+}
+
+// eraseUnusedShares erases the shares of s.key in the directories that are out of use. It requires s.mutex.
+func (s *Store) eraseUnusedShares() {
+	for _, directory := range s.listKnownDirectories() {
+		if !slices.Contains(s.directories, directory) && !s.isAlias(directory) {
+			_ = s.getDisk(directory).RunCall(func() error { return eraseFile(filepath.Join(directory, sharePrefix+s.key.id)) })
+		}
+	}
 }
 
 // formatSharing returns the content of the file sharingName for shareCount shares of s.key.

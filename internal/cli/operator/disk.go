@@ -374,10 +374,14 @@ func (s session) requireStoreOfDisk(ctx context.Context, diskID uint64, configPa
 // removeDisk returns once the core has forgotten the disk. It then deletes the disk's path from
 // the configuration at configPath, if any, unless another disk has it or it is the last.
 func (s session) removeDisk(ctx context.Context, diskID uint64, configPath string, isErased bool) error {
-	if err := s.changeDisk(ctx, diskID, pb.DiskAction_DISK_ACTION_EVACUATE); err != nil {
+	initial, err := s.findDisk(ctx, diskID)
+	if err == nil {
+		err = s.changeDisk(ctx, diskID, pb.DiskAction_DISK_ACTION_EVACUATE)
+	}
+	if err != nil {
 		return err
 	}
-	err := s.waitUntilDone(ctx, func() (blocker, error) {
+	err = s.waitUntilDone(ctx, func() (blocker, error) {
 		disk, err := s.findDisk(ctx, diskID)
 		if err != nil || disk.State == "removed" {
 			return blocker{}, err
@@ -415,6 +419,15 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 		err = timing.Sleep(ctx, resealingDelay)
 	}
 	if err != nil || isErased {
+		return err
+	}
+	path, err := s.findRemovedDiskPath(ctx, diskID)
+	if path != "" {
+		err = eraseDiskSecrets(ctx, diskID, path, configPath != "")
+	} else if err == nil && !emptied.isFound && initial.isStoreOnline && !initial.hasFailed {
+		err = timing.Sleep(ctx, resealingDelay) // Only the nodes of the disk's machine can erase their shares.
+	}
+	if err != nil {
 		return err
 	}
 	return s.refuseMatchingShares(ctx, diskID, configPath)

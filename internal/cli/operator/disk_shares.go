@@ -142,7 +142,7 @@ func (s session) refuseMatchingShares(ctx context.Context, diskID uint64, config
 		// A hung disk shows no share, and a metadata disk has no label.
 		found, _ := diskguard.CallIn(diskguard.Directory{Path: path, IsOptional: true}, func() (diskShares, error) {
 			label, _ := disklabel.Read(path)
-			return diskShares{label.ID, statedir.ListUnerasableShares(path)}, nil
+			return diskShares{label.ID, statedir.ListDiskSecrets(path).UnerasableShares}, nil
 		})
 		for _, name := range found.names {
 			if found.diskID == diskID {

@@ -98,7 +98,7 @@ func NewFixture(t *testing.T) *Fixture {
 	server := f.Federation.NewServer(principal.Principal{Site: "site01", Role: principal.RoleCore, Name: "core"})
 	f.KeyEpoch = thresholdtest.Generate(t, 2, names...).Epoch
 	replica := consensustest.StartSingleNode(t, []kv.ApplyFunc{f.applyAccess, f.applyDurability, index.Apply})
-	auditLog := audit.Open(server.Runtime.Config.StateDirectories, server.Runtime.State, server.Runtime.Logger)
+	auditLog := audit.Open(server.Runtime.Config.StateDirectories, nil, server.Runtime.State, server.Runtime.Logger)
 	t.Cleanup(auditLog.Close)
 	f.Server, f.Replica, f.AuditLog, f.SiteNames = server, &local.Replica{Node: replica}, auditLog, names
 	f.KeyMonitor = keyservice.NewMonitor(server.Runtime, replica)

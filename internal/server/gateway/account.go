@@ -35,6 +35,22 @@ func (e *enrollment) canStoreSessions() bool {
 	return version.Decode(e.runtime.Trust.GetRegistry().GetFederationVersion()) >= version.V3
 }
 
+// checkEnrollingAccount keeps a new agent from outliving the profile of a closed account. The provider confirms a
+// certificate that has a refresh token. The agent of a bound user's other certificates inherits their expiry.
+func (e *enrollment) checkEnrollingAccount(ctx context.Context, certificate *identity.Certificate) (inheritsExpiry bool, _ error) {
+	if certificate.Principal.Role != principal.RoleUser || !e.canStoreSessions() {
+		return false, nil
+	}
+	if e.authority.OpenSession(certificate) != "" {
+		_, err := e.confirmAccount(certificate)
+		return false, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
+	defer cancel()
+	user, err := e.core.GetUser(ctx, &pb.GetUserRequest{Name: certificate.Principal.Name})
+	return len(user.GetAccountDigest()) > 0, err
+}
+
 // confirmAccount fails unless the user for whom certificate acts, if any, may keep access. It returns the refresh
 // token for the next certificate, or "".
 func (e *enrollment) confirmAccount(certificate *identity.Certificate) (string, error) {

@@ -81,15 +81,16 @@ func (e *enrollment) EnrollNode(ctx context.Context, request *pb.EnrollNodeReque
 	if err := e.verifyKeyProof(enrolled, request.PublicKey, request.KeySignature); err != nil {
 		return nil, err
 	}
-	// A new agent would outlive the profile of a closed account.
 	certificate, _ := transport.GetUnverifiedCertificate(ctx) // RequirePeer has verified it.
-	if e.canStoreSessions() && e.authority.OpenSession(certificate) != "" {
-		if _, err := e.confirmAccount(certificate); err != nil {
-			return nil, err
-		}
+	inheritsExpiry, err := e.checkEnrollingAccount(ctx, certificate)
+	if err != nil {
+		return nil, err
 	}
 	if err := e.registerNode(ctx, caller, request, &enrolled); err != nil {
 		return nil, err
+	}
+	if inheritsExpiry {
+		return e.issueCertificateUntil(enrolled, request.PublicKey, certificate.NotAfter)
 	}
 	response, err := e.issueCertificate(ctx, enrolled, request.PublicKey)
 	if err == nil && enrolled.Role == principal.RoleGateway {
@@ -157,6 +158,22 @@ func (e *enrollment) issueSessionCertificate(
 	if err != nil {
 		return nil, err
 	}
+	return e.newResponse(subject, certificate), nil
+}
+
+// issueCertificateUntil backdates the certificate, since one with a shorter lifetime cannot be renewed.
+func (e *enrollment) issueCertificateUntil(
+	subject principal.Principal, key ed25519.PublicKey, notAfter time.Time,
+) (*pb.EnrollmentResponse, error) {
+	start := notAfter.Add(-identity.CertificateLifetime - identity.MaxClockSkew)
+	certificate, err := e.authority.IssueAt(subject, key, start, identity.CertificateLifetime)
+	if err != nil {
+		return nil, err
+	}
+	return e.newResponse(subject, certificate), nil
+}
+
+func (e *enrollment) newResponse(subject principal.Principal, certificate []byte) *pb.EnrollmentResponse {
 	e.runtime.Logger.Info("certificate issued", "principal", subject.String())
-	return &pb.EnrollmentResponse{Certificate: certificate, Registry: e.runtime.Trust.GetRegistry()}, nil
+	return &pb.EnrollmentResponse{Certificate: certificate, Registry: e.runtime.Trust.GetRegistry()}
 }

@@ -12,7 +12,8 @@ import (
 )
 
 // A credential is recognized by its content, so its name, its location and the release that wrote it
-// do not matter. test/scanning checks these patterns against the files that the commands write.
+// do not matter. test/scanning checks these patterns against the files that the commands write. A new pattern needs
+// a new inspection level in package statcache, so that scans examine the indexed files again.
 
 // credentialPrefixes begin the files of package statedir, which hold every private key and key share,
 // and the backups of the metadata.
@@ -26,15 +27,18 @@ var credentialTexts = []struct {
 	getPattern      func() *regexp.Regexp
 }{
 	{[]byte("v1."), []byte("fedstore-"), compileLazily(`fedstore-(site|user)-v1\.[\w-]{40}`)},
+	{[]byte("FS3AAAAAA"), nil, getS3KeyPattern},
 	{[]byte("FS2AAAAAA"), nil, getS3KeyPattern},
 	{[]byte("FS1AAAAAA"), nil, getS3KeyPattern},
+	{[]byte("_guest"), nil, compileLazily(`(/|%2[Ff])_guest(\\?/|%2[Ff])[A-Z2-7]{26}`)},
+	{[]byte("Host-fedstore-session"), nil, compileLazily(`__Host-fedstore-session\W{1,8}[A-Z2-7]{26}`)},
 	{[]byte("?token="), []byte("/sign-in?"), compileLazily(`/_console/sign-in\?token=[\w-]{20}`)},
 	{[]byte("[oidc]"), nil, compileLazily(`(?ms)^state_directories\b.*^\[oidc\].*^\s*client_secret\s*=`)},
 }
 
 // getS3KeyPattern matches an access key ID, whose expiry begins with four zero bytes, beside a secret key.
 var getS3KeyPattern = compileLazily(
-	`(?s)FS[12]A{6}[A-Z2-7]{14}.{0,1000}\b[0-9a-f]{64}\b|\b[0-9a-f]{64}\b.{0,1000}FS[12]A{6}[A-Z2-7]{14}`)
+	`(?s)FS[1-9]A{6}[A-Z2-7]{14}.{0,1000}\b[0-9a-f]{64}\b|\b[0-9a-f]{64}\b.{0,1000}FS[1-9]A{6}[A-Z2-7]{14}`)
 
 // compileLazily keeps the compilation, which takes milliseconds, out of the start of every command.
 func compileLazily(pattern string) func() *regexp.Regexp {

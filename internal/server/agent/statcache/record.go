@@ -18,7 +18,7 @@ type Record struct {
 	// IsInspected means that the file has been examined for credentials and for Omissions, which earlier
 	// releases did not do in full. With an ACL, Mode then has the permissions of the owning group.
 	IsInspected bool
-	// IsPartlyInspected is set instead for a record of cbb6760, which lacks only flagInspectedEncodings.
+	// IsPartlyInspected is set instead for a record of cbb6760 or 359f116d, which missed only some credentials.
 	IsPartlyInspected bool
 }
 
@@ -28,12 +28,14 @@ const recordSize = content.HashSize + 36
 // The flags are IsTrusted, IsInspected and storedOmissions.
 const (
 	flagTrusted    = 1
-	flagInspected  = 2
 	omissionsShift = 2
-	// flagInspectedEncodings is absent from the records of cbb6760, which missed credentials in UTF-16, wrapped lines
-	// or archives.
-	flagInspectedEncodings = 1 << 7
-	storedOmissions        = dataset.OmitsGrowth<<1 - 1
+	// The bits of inspectionMask are the inspection level, which is 0 for a file that has not been inspected. cbb6760
+	// wrote partialInspection, and missed credentials in UTF-16, wrapped lines or archives. 359f116d set both bits,
+	// and missed guests' URLs and the S3 keys of a restored federation.
+	partialInspection = 1 << 1
+	fullInspection    = 1 << 7
+	inspectionMask    = partialInspection | fullInspection
+	storedOmissions   = dataset.OmitsGrowth<<1 - 1
 )
 
 // NewRecord returns the record of an index entry whose file has not been examined.
@@ -92,9 +94,9 @@ func (r *Record) encodeValue() (value [recordSize]byte) {
 		fields[1] |= flagTrusted
 	}
 	if r.IsInspected {
-		fields[1] |= flagInspected | flagInspectedEncodings
+		fields[1] |= fullInspection
 	} else if r.IsPartlyInspected {
-		fields[1] |= flagInspected
+		fields[1] |= partialInspection
 	}
 	binary.LittleEndian.PutUint16(fields[2:], uint16(r.Mode))
 	for i, field := range [...]uint64{r.Size, uint64(r.MtimeNanos), uint64(r.CtimeNanos), r.Inode} {
@@ -108,10 +110,10 @@ func decodeRecord(value []byte) (Record, error) {
 		return Record{}, fmt.Errorf("record has %d bytes, expected %d", len(value), recordSize)
 	}
 	fields, order := value[content.HashSize:], binary.LittleEndian
-	isTrusted, isInspected := fields[1]&flagTrusted != 0, fields[1]&flagInspectedEncodings != 0
+	isTrusted, isInspected := fields[1]&flagTrusted != 0, fields[1]&inspectionMask == fullInspection
 	return Record{Hash: content.Hash(value), IsTrusted: isTrusted, IsInspected: isInspected, Stat: dataset.Stat{
 		Omissions: dataset.Omissions(fields[1]>>omissionsShift) & storedOmissions,
 		Type:      pb.EntryType(fields[0]), Mode: uint32(order.Uint16(fields[2:])), Size: order.Uint64(fields[4:]),
 		MtimeNanos: int64(order.Uint64(fields[12:])), CtimeNanos: int64(order.Uint64(fields[20:])), Inode: order.Uint64(fields[28:]),
-	}, IsPartlyInspected: !isInspected && fields[1]&flagInspected != 0}, nil
+	}, IsPartlyInspected: fields[1]&partialInspection != 0}, nil
 }

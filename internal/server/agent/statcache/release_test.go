@@ -23,7 +23,7 @@ func TestCacheOfAnEarlierReleaseLosesItsRootRecordAndIsInspectedAgain(t *testing
 	}
 	runWithCollection(func(collection Collection) {
 		var value [recordSize]byte
-		value[content.HashSize+1] = flagTrusted | flagInspected
+		value[content.HashSize+1] = flagTrusted | partialInspection
 		for _, path := range []string{"", "token"} {
 			require.NoError(t, collection.database.db.Set(collection.getKey(keyRecord, path), value[:], pebble.NoSync))
 		}
@@ -37,4 +37,15 @@ func TestCacheOfAnEarlierReleaseLosesItsRootRecordAndIsInspectedAgain(t *testing
 		require.NoError(t, err)
 		require.Equal(t, &Record{IsTrusted: true, IsPartlyInspected: true}, record)
 	})
+}
+
+func TestRecordOfVersion4IsInspectedAgain(t *testing.T) {
+	value := (&Record{IsInspected: true}).encodeValue()
+	record, err := decodeRecord(value[:])
+	require.NoError(t, err)
+	require.Equal(t, Record{IsInspected: true}, record)
+	value[content.HashSize+1] = 0x82 // As 359f116d wrote it.
+	record, err = decodeRecord(value[:])
+	require.NoError(t, err)
+	require.Equal(t, Record{IsPartlyInspected: true}, record)
 }

@@ -73,11 +73,11 @@ type Log struct {
 }
 
 // Open returns the log kept under stateDirectories, one for each metadata disk, with its inventory in
-// state. It restores the segments that a replaced disk lacks.
-func Open(stateDirectories []string, state *statedir.Store, logger *slog.Logger) *Log {
+// state. It restores the segments that a replaced disk lacks, and uses no disk that checkOwner, if set, refuses.
+func Open(stateDirectories []string, checkOwner func(stateDirectory string) error, state *statedir.Store, logger *slog.Logger) *Log {
 	log := &Log{
-		mirror: mirrorlog.New(stateDirectories, directoryName), inventory: loadInventory(state, logger),
-		retractions: mirrorlog.New(stateDirectories, retractionDirectory),
+		mirror: mirrorlog.New(stateDirectories, directoryName).WithOwnerCheck(checkOwner), inventory: loadInventory(state, logger),
+		retractions: mirrorlog.New(stateDirectories, retractionDirectory).WithOwnerCheck(checkOwner),
 		logger:      logger, segment: &mirrorlog.Writer{}, getUnixNanos: func() int64 { return time.Now().UnixNano() },
 	}
 	for _, segment := range log.listSegments() {

@@ -17,7 +17,7 @@ import (
 )
 
 func openLog(t *testing.T, directories []string) *Log {
-	log := Open(directories, statedir.New(t.TempDir()), slog.New(slog.DiscardHandler))
+	log := Open(directories, nil, statedir.New(t.TempDir()), slog.New(slog.DiscardHandler))
 	t.Cleanup(log.Close)
 	return log
 }

@@ -37,13 +37,13 @@ func TestLostRecordsAreReported(t *testing.T) {
 		},
 	} {
 		directories, state := []string{t.TempDir(), t.TempDir()}, statedir.New(t.TempDir())
-		log := Open(directories, state, slog.New(slog.DiscardHandler))
+		log := Open(directories, nil, state, slog.New(slog.DiscardHandler))
 		appendUsers(t, log, "a", "b")
 		log.Close()
 		damageDisk(directories[0])
 		damageDisk(directories[1])
 
-		log = Open(directories, state, slog.New(slog.DiscardHandler))
+		log = Open(directories, nil, state, slog.New(slog.DiscardHandler))
 		appendUsers(t, log, "c")
 		users, err := scanUsers(log, 0)
 		require.Equal(t, []string{"c"}, users, name)

@@ -18,7 +18,7 @@ func TestExpiredSegmentsAreDeletedAndReported(t *testing.T) {
 	start := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	now := start
 	openWithRetention := func(period time.Duration) *Log {
-		log := Open(directories, state, slog.New(slog.DiscardHandler))
+		log := Open(directories, nil, state, slog.New(slog.DiscardHandler))
 		t.Cleanup(log.Close)
 		log.SetClock(func() int64 { return now.UnixNano() })
 		log.SetRetention(period)

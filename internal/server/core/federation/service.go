@@ -106,11 +106,23 @@ func (s *service) GetDirectory(ctx context.Context, request *pb.GetDirectoryRequ
 		return nil, err
 	}
 	s.recordLostCore(ctx, caller)
+	afterVersion := request.AfterVersion
+	if request.MaxStalenessNs > 0 && s.replica.GetStaleness(raftgroup.Access) > time.Duration(request.MaxStalenessNs) {
+		state, err := s.getCurrentState(ctx)
+		if err != nil {
+			return nil, err
+		}
+		current, err := membership.GetRegistry(state)
+		if err != nil {
+			return nil, err
+		}
+		afterVersion = max(afterVersion+1, current.Version) - 1
+	}
 	ctx, cancel := context.WithTimeout(ctx, registryPollTimeout)
 	defer cancel()
 	for {
 		changed := s.runtime.Trust.GetChangeSignal()
-		if registry := s.runtime.Trust.GetRegistry(); registry.Version > request.AfterVersion || ctx.Err() != nil {
+		if registry := s.runtime.Trust.GetRegistry(); registry.Version > afterVersion || ctx.Err() != nil {
 			return registry, nil
 		}
 		select {

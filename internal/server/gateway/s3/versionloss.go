@@ -41,7 +41,8 @@ type lossDetector struct {
 // NewServices, called before the first request, returns the services that detect a loss of records and watch the
 // free space of the disks.
 func (l *VersionLog) NewServices(runtime *node.Runtime) []node.Service {
-	l.losses.counters = mirrorlog.New(runtime.Config.StateDirectories, counterDirectory)
+	l.mirror.WithOwnerCheck(runtime.CheckStateDirectory)
+	l.losses.counters = mirrorlog.New(runtime.Config.StateDirectories, counterDirectory).WithOwnerCheck(runtime.CheckStateDirectory)
 	l.losses.counterName = fmt.Sprintf("%020d", l.clock.GetTime().UnixNano())
 	l.losses.RequireSizes(nil)
 	l.losses.lossAtIssue = cache.New[string, string](maxCachedKeyCount)

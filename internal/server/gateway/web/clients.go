@@ -6,6 +6,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/profile"
@@ -30,8 +32,9 @@ const (
 	clientIdleTimeout = 2 * time.Minute
 	// progressTimeout is below the read timeout of the AWS SDKs, so that they receive the error.
 	progressTimeout = 30 * time.Second
-	// maxRegistryAge is how long a gateway serves after its core has learned of its revocation.
-	maxRegistryAge = time.Second
+	// A gateway serves for at most the sum of these two after its revocation. A connected core stays below maxCoreStaleness.
+	maxRegistryAge   = 500 * time.Millisecond
+	maxCoreStaleness = 1500 * time.Millisecond
 	// afterAllPaths makes a listing nearly empty.
 	afterAllPaths = "\xff\xff"
 )
@@ -119,15 +122,32 @@ func (c *Client) VerifyNotRevoked() error {
 
 // VerifyGateway returns errcode.Denied if the gateway itself is revoked. The cores cannot tell, because it calls
 // them as the user. It asks for the registry as the user too, since they refuse a revoked gateway.
+// It fails too if no core can tell.
 func (c *Client) VerifyGateway(ctx context.Context) error {
+	var refreshErr error
 	if last := c.pool.refreshTime.Load(); last == nil || time.Since(*last) > maxRegistryAge {
-		ctx, cancel := context.WithTimeout(ctx, maxRegistryAge)
-		defer cancel()
-		if start := time.Now(); c.Profile.Core.RefreshRegistry(ctx) == nil {
-			c.pool.refreshTime.Store(&start)
-		}
+		refreshErr = c.refreshRegistry(ctx)
 	}
-	return principal.VerifyNotRevoked(c.Profile.Trust.GetSite(c.pool.gateway.Site), c.pool.gateway)
+	return cmp.Or(principal.VerifyNotRevoked(c.Profile.Trust.GetSite(c.pool.gateway.Site), c.pool.gateway), refreshErr)
+}
+
+func (c *Client) refreshRegistry(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
+	startTime, request := time.Now(), &pb.GetDirectoryRequest{MaxStalenessNs: int64(maxCoreStaleness)}
+	if c.Profile.Principal.Role == principal.RoleAdmin {
+		request.MaxStalenessNs = 0 // An administrator reads no file, and needs the status page during an outage.
+	}
+	registry, err := pb.NewMembershipClient(c.Profile.Core).GetDirectory(ctx, request)
+	if errcode.IsRefusal(err) {
+		return err
+	} else if err != nil {
+		return errcode.New(errcode.Unavailable, "the gateway cannot verify that it is not revoked: %v", err)
+	}
+	if c.Profile.Trust.Update(registry); request.MaxStalenessNs > 0 {
+		c.pool.refreshTime.Store(&startTime)
+	}
+	return nil
 }
 
 // Release ends the use that Acquire began.

@@ -42,7 +42,7 @@ func NewCore(runtime *node.Runtime, replica *consensus.Node, keyMonitor *keyserv
 		Runtime:     runtime,
 		Replica:     replica,
 		KeyMonitor:  keyMonitor,
-		AuditLog:    audit.Open(runtime.Config.StateDirectories, runtime.State, runtime.Logger),
+		AuditLog:    audit.Open(runtime.Config.StateDirectories, runtime.CheckStateDirectory, runtime.State, runtime.Logger),
 		Resolutions: newResolutionCache(replica),
 		lagStates:   make([]lagState, replica.GetGroupCount()),
 	}
