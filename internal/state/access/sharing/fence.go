@@ -24,7 +24,7 @@ func (m *mutation) saveRevocation(project *pb.Project, record *pb.AuditRecord) (
 	return m.saveProject(project, record)
 }
 
-// everyUser stands in tableRevocation for a transfer of a collection or group.
+// everyUser stands in tableRevocation for a transfer of a collection or group, and for a collection's new directory.
 const everyUser = ""
 
 // saveName records a change of the grants or the owner of a name.
@@ -78,7 +78,7 @@ func (m *mutation) checkGrantFence(access *Access, user string) error {
 		}
 	}
 	if err == nil && fenceIndex > m.command.ReadVersion {
-		return errcode.New(errcode.Conflict, "%q had a revocation of %s at log index %d, after the index %d that the request "+
+		return errcode.New(errcode.Conflict, "%q had a revocation of %s, a transfer or a change of its directory at log index %d, after the index %d that the request "+
 			"read: review its grants and try again, with a client of this release", access.Name, user, fenceIndex, m.command.ReadVersion)
 	}
 	return err
