@@ -15,6 +15,10 @@ func TestRefusalKeepsThePendingRuleOfASchedule(t *testing.T) {
 	f.requireApplied(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_Job{Job: &pb.JobCommand{
 		CollectionId: collectionID, Command: &pb.JobCommand_CreateJob{CreateJob: &pb.Job{Options: options}},
 	}}})
+	schedules, err := f.loadRules().ListScheduledRegions()
+	require.NoError(t, err)
+	require.Equal(t, narrowRegion, f.loadRules().ApplyScheduledRegions(schedules, wideRegion, []byte("scheduled/a")))
+	require.Equal(t, wideRegion, f.loadRules().ApplyScheduledRegions(schedules, wideRegion, []byte("other/a")))
 	for path, expected := range map[string]string{"scheduled": narrowRegion, "other": ""} {
 		f.requireStep(path, beginStep)
 		f.requireStep(path, cancelStep)

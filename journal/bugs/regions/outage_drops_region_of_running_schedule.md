@@ -12,6 +12,7 @@ has yet to succeed.
 
 **Cost.** The rule stays pending after the schedule is cancelled, as after an interrupted narrowing.
 
-**Not changed.** The rule begins with the first run, not when the schedule is accepted.
+**Not changed.** For a project, and for the targets of links, the region applies from the first run. For the path of a
+collection, the core applies it to uploads as soon as the schedule is accepted.
 
 **Tests.** `TestScheduleCancelsNoRule`, `TestRefusalKeepsThePendingRuleOfASchedule`, `outage_drops_region_of_running_schedule.py`.

@@ -7,9 +7,7 @@ import (
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
-	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/state/durability/jobstate"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -104,21 +102,6 @@ func (r *RegionRules) PlanNarrowing(
 		return nil, waiting, err
 	}
 	return newNarrowingCommands(finish), nil, nil
-}
-
-// omitScheduledPaths keeps another request from cancelling the rule that a schedule has yet to confirm.
-func (r *RegionRules) omitScheduledPaths(cancel *pb.NarrowRegionCommand) error {
-	jobs, _, err := jobstate.ListJobs(r.reader, r.CollectionID)
-	for _, job := range jobs {
-		if options := job.Options; options.IntervalNs != 0 && options.Region == cancel.Region && job.LastSuccessNs == 0 {
-			scope := options.Path
-			if options.IsForProject {
-				_, scope = names.SplitProjectPath(scope)
-			}
-			cancel.Paths = slices.DeleteFunc(cancel.Paths, func(path []byte) bool { return names.IsWithin(path, scope) })
-		}
-	}
-	return err
 }
 
 // FindViolation returns the reason why data of paths may be outside required, or nil. The reason names no path, because

@@ -65,13 +65,21 @@ func (s *Service) ResolveRegions(
 		response.Stores = listPartnerStores(state.Table, collection.AgentSite, required)
 	}
 	isNarrower := func(other string) bool { return other != required && rules.IsInside(other, required) }
-	if rules.IsLegalEverywhere(required) && !slices.ContainsFunc(rules.Regions, isNarrower) {
+	schedules, err := rules.ListScheduledRegions()
+	if err != nil {
+		return nil, err
+	}
+	schedules = slices.DeleteFunc(schedules, func(options *pb.JobOptions) bool { return !isNarrower(options.Region) })
+	if rules.IsLegalEverywhere(required) && !slices.ContainsFunc(rules.Regions, isNarrower) && len(schedules) == 0 {
 		response.UniformRegion = required
 	}
 	for _, file := range request.Files {
 		fileRegion, err := rules.ResolveUploadRegion(required, file.Path, file.Hash)
 		if err != nil {
 			return nil, err
+		}
+		if len(file.Hash) > 0 { // Other requests ask which rules exist.
+			fileRegion = rules.ApplyScheduledRegions(schedules, fileRegion, file.Path)
 		}
 		response.Regions = append(response.Regions, fileRegion)
 	}
