@@ -43,6 +43,8 @@ type Grant struct {
 	// WithSnapshots lets the reader of a collection also read its earlier versions. In a request, false keeps what an
 	// existing grant has, unless RemovesSnapshots is set.
 	WithSnapshots, RemovesSnapshots bool
+	// ConfirmsRestoredFiles is needed in the first request for a project that release 6960906 has restored without a replica.
+	ConfirmsRestoredFiles bool
 	// ReadVersion, in a request, is the GrantList.Version that the user has seen. The grant fails if a revocation
 	// followed it. 0 reads the version first.
 	ReadVersion uint64
@@ -139,7 +141,7 @@ func (c *Client) SetGrant(ctx context.Context, project string, grant Grant) (Gra
 	request := &pb.ProjectRequest{
 		Project: project, Grant: &pb.Grant{User: grant.User, ExpiresNs: toNanos(grant.Expiry)},
 		KeepsRole: grant.Role == "", KeepsExpiry: grant.Expiry.IsZero() && !grant.RemovesExpiry,
-		RemovesSnapshots: grant.RemovesSnapshots && !grant.WithSnapshots,
+		RemovesSnapshots: grant.RemovesSnapshots && !grant.WithSnapshots, ConfirmsRestoredFiles: grant.ConfirmsRestoredFiles,
 	}
 	switch grant.Role {
 	case "", RoleReader:

@@ -126,7 +126,7 @@ func (c *Client) ConfirmRestore(
 		return nil, err
 	}
 	var failures []error
-	var sharingNames []string
+	var sharingNames, scannedNames []string
 	for _, name := range list {
 		if name.AgentError != nil {
 			failures = append(failures, fmt.Errorf("collection %q stays suspended: %w", name.Name, name.AgentError))
@@ -136,17 +136,25 @@ func (c *Client) ConfirmRestore(
 			sharingNames = append(sharingNames, name.Name)
 			continue
 		}
-		callContext, cancel := context.WithTimeout(ctx, c.options.Timeout)
-		_, err := r.core.ConfirmNames(callContext, &pb.ConfirmNamesRequest{HistoryId: r.history.Id, Names: []string{name.Name}})
-		cancel()
+		awaitsScan, err := r.confirmName(ctx, name)
 		if err != nil {
-			return confirmed, fmt.Errorf("confirm %q: %w", name.Name, err)
+			return confirmed, err
 		}
-		confirmed = append(confirmed, name)
+		if confirmed = append(confirmed, name); awaitsScan {
+			scannedNames = append(scannedNames, name.Name)
+		}
 		if r.collections[name.Name].GetHasAgent() {
 			_, _ = r.applyAgentRecord(ctx, name.Name, false) // This only starts the scan, which the agent repeats by itself.
 		}
 	}
+	for _, name := range selected {
+		// This ends the wait of an earlier confirmation for a scan.
+		if options.WithoutAgent && r.history != nil && !slices.ContainsFunc(list, func(listed SuspendedName) bool { return listed.Name == name }) {
+			_, err := r.confirmName(ctx, SuspendedName{Name: name})
+			failures = append(failures, err)
+		}
+	}
+	failures = append(failures, r.waitForScans(ctx, scannedNames))
 	if len(sharingNames) > 0 {
 		failures = append(failures, errcode.New(errcode.Denied, "%q stay suspended, because the restore may have undone a "+
 			"revocation or a removal; check 'fedstore restore status', repeat any that is missing, and pass --keep-sharing", sharingNames))

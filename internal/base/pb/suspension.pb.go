@@ -177,7 +177,10 @@ type ConfirmNamesRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	HistoryId []byte                 `protobuf:"bytes,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// Collections, projects and groups of the caller.
-	Names         []string `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	Names []string `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	// The readers of these collections wait until a scan has removed what was deleted or excluded since the backup.
+	// A confirmation without it ends that wait.
+	AwaitsScan    bool `protobuf:"varint,500,opt,name=awaits_scan,json=awaitsScan,proto3" json:"awaits_scan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +227,13 @@ func (x *ConfirmNamesRequest) GetNames() []string {
 		return x.Names
 	}
 	return nil
+}
+
+func (x *ConfirmNamesRequest) GetAwaitsScan() bool {
+	if x != nil {
+		return x.AwaitsScan
+	}
+	return false
 }
 
 // ApproveNamesRequest is one site's consent to confirm or transfer the suspended names of absent owners.
@@ -992,11 +1002,13 @@ const file_fedstore_v1_suspension_proto_rawDesc = "" +
 	"\acommand\"3\n" +
 	"\x12ConfirmSiteRequest\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x01 \x01(\fR\thistoryId\"J\n" +
+	"history_id\x18\x01 \x01(\fR\thistoryId\"r\n" +
 	"\x13ConfirmNamesRequest\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\fR\thistoryId\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\x95\x01\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\x12&\n" +
+	"\vawaits_scan\x18\xf4\x03 \x01(\bB\x04\x88\xb5\x18\x05R\n" +
+	"awaitsScan\"\x95\x01\n" +
 	"\x13ApproveNamesRequest\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\fR\thistoryId\x12\x16\n" +

@@ -114,6 +114,8 @@ func (c commands) newGrantCommand() *cobra.Command {
 		"reader, or manager, who also revokes, and grants a project or protects a collection (default: as before, else reader)")
 	subcommand.Flags().Var(grantExpiry{&requested}, "expires",
 		"revoke the grant after a duration such as 30d, at a time, or never (default: as before, else never)")
+	subcommand.Flags().BoolVar(&requested.ConfirmsRestoredFiles, "confirm-restored-files", false,
+		"share the project although a restore by release 6960906 may have undone removals from it")
 	return subcommand
 }
 

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/profile"
 )
 
@@ -109,6 +110,8 @@ type absentOwnerName struct {
 	Name  string `json:"name"`
 	Type  string `json:"type"`
 	Owner string `json:"owner"`
+	// IsDone is set once this command has confirmed or transferred the name.
+	IsDone bool `json:"done,omitempty"`
 }
 
 // absentOwnersStatus has the counts only after an approval.
@@ -124,43 +127,79 @@ func (r *restoreCommand) runForAbsentOwners(ctx context.Context, admin *profile.
 	if err != nil {
 		return err
 	}
-	status, lines := absentOwnersStatus{Names: []absentOwnerName{}}, []string{"suspended names of absent owners:"}
+	status := absentOwnersStatus{Names: []absentOwnerName{}}
 	for _, part := range parts[1:] {
-		name := absentOwnerName{part.Project.GetName(), "project", part.Project.GetOwner()}
+		name := absentOwnerName{Name: part.Project.GetName(), Type: "project", Owner: part.Project.GetOwner()}
 		if collection := part.Collection.GetCollection(); collection != nil {
-			name = absentOwnerName{collection.Name, "collection", collection.Owner}
+			name = absentOwnerName{Name: collection.Name, Type: "collection", Owner: collection.Owner}
 		} else if group := part.Group; group != nil {
-			name = absentOwnerName{group.Name, "group", group.Owner}
+			name = absentOwnerName{Name: group.Name, Type: "group", Owner: group.Owner}
 		}
-		status.Names, lines = append(status.Names, name), append(lines, "  "+name.Type+" "+name.Name+" of "+name.Owner)
+		status.Names = append(status.Names, name)
 	}
 	if len(status.Names) == 0 {
 		return r.PrintResult(status, nothingSuspendedText)
 	}
-	request := &pb.ApproveNamesRequest{HistoryId: parts[0].History.GetId(), Owners: r.owners, NewOwner: r.newOwner}
-	for hasMore := r.confirms; hasMore; {
-		callContext, cancel := r.WithTimeout(ctx)
-		result, err := pb.NewSuspensionClient(admin.Core).ApproveNames(callContext, request)
-		cancel()
+	otherHeading, doneHeading := "suspended names of absent owners:", "confirmed:"
+	if r.newOwner != "" {
+		doneHeading = "transferred to " + r.newOwner + ", who must now run 'fedstore restore confirm':"
+	}
+	if r.confirms {
+		last, err := r.approveNames(ctx, admin, parts[0].History, status.Names)
 		if err != nil {
 			return err
 		}
-		status.ApprovalCount, status.RequiredCount = result.ApprovalCount, result.RequiredApprovalCount
-		lines[0], hasMore = r.describeApproval(result), len(result.Names) > 0 && result.RemainingCount > 0
+		status.ApprovalCount, status.RequiredCount = last.ApprovalCount, last.RequiredApprovalCount
+		if otherHeading = "another command has confirmed or transferred these meanwhile:"; last.RemainingCount > 0 {
+			otherHeading = fmt.Sprintf("%d of %d sites have approved; these stay suspended until the others run the same command:",
+				last.ApprovalCount, last.RequiredApprovalCount)
+		}
 	}
+	lines := slices.Concat(formatNames(doneHeading, status.Names, true), formatNames(otherHeading, status.Names, false))
 	return r.PrintResult(status, strings.Join(lines, "\n"))
 }
 
-func (r *restoreCommand) describeApproval(result *pb.ConfirmationResult) string {
-	switch {
-	case result.RemainingCount > 0:
-		return fmt.Sprintf("%d of %d sites have approved; these stay suspended until the others run the same command:",
-			result.ApprovalCount, result.RequiredApprovalCount)
-	case len(result.Names) == 0:
-		return "another command has confirmed or transferred these meanwhile:"
-	case r.newOwner != "":
-		return "transferred to " + r.newOwner + ", who must now run 'fedstore restore confirm':"
-	default:
-		return "confirmed:"
+// approveNames approves no other owners than those of listed, sets their IsDone, and returns the last result.
+func (r *restoreCommand) approveNames(
+	ctx context.Context, admin *profile.Profile, history *pb.History, listed []absentOwnerName,
+) (*pb.ConfirmationResult, error) {
+	request := &pb.ApproveNamesRequest{HistoryId: history.GetId(), Owners: r.owners, NewOwner: r.newOwner}
+	callContext, cancel := r.WithTimeout(ctx)
+	defer cancel()
+	if err := admin.Core.RefreshRegistry(callContext); err != nil {
+		return nil, err
 	}
+	byName, owners := map[string]*absentOwnerName{}, map[string]bool{}
+	for index, name := range listed {
+		byName[name.Name], owners[name.Owner] = &listed[index], true
+	}
+	if version.Decode(admin.Trust.GetRegistry().GetFederationVersion()) >= version.V5 {
+		request.ListedOwners = slices.Sorted(maps.Keys(owners))
+	}
+	for {
+		callContext, cancel := r.WithTimeout(ctx)
+		result, err := pb.NewSuspensionClient(admin.Core).ApproveNames(callContext, request)
+		cancel()
+		for _, name := range result.GetNames() {
+			if byName[name] != nil {
+				byName[name].IsDone = true
+			}
+		}
+		if err != nil || len(result.Names) == 0 || result.RemainingCount == 0 {
+			return result, err
+		}
+	}
+}
+
+// formatNames returns heading and the names with isDone, or nothing if there is none.
+func formatNames(heading string, names []absentOwnerName, isDone bool) (lines []string) {
+	for _, name := range names {
+		if name.IsDone == isDone {
+			lines = append(lines, "  "+name.Type+" "+name.Name+" of "+name.Owner)
+		}
+	}
+	if len(lines) == 0 {
+		return nil
+	}
+	return append([]string{heading}, lines...)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
+	"github.com/fedstore/fedstore/internal/state/index"
 )
 
 // nameCheck is one check of the references of a call. What does not exist is left to the handler.
@@ -49,7 +50,7 @@ func (n *nameCheck) checkReferences(ctx context.Context) error {
 		case access.Project != nil:
 			project, tagName, err = access.Project, tag, n.checkName(access)
 		default:
-			collections = append(collections, access.Collection)
+			collections, err = append(collections, access.Collection), n.checkScanned(access)
 		}
 		if err != nil {
 			return err
@@ -94,8 +95,35 @@ func (n *nameCheck) mayBeSuspended(taggedName string) bool {
 			return true
 		}
 	}
+	if isAwaiting, err := n.isAwaitingScan(access.Collection); isAwaiting || err != nil {
+		return true
+	}
 	n.confirmedNames.Store(name, nil)
 	return false
+}
+
+// isAwaitingScan reports whether the confirmation of collection, which may be nil, waits for a scan that has not ended.
+func (n *nameCheck) isAwaitingScan(collection *pb.Collection) (bool, error) {
+	if collection == nil {
+		return false, nil
+	}
+	if awaitsScan, err := sharing.AwaitsScan(n.reader, n.history, collection.Id); !awaitsScan || err != nil {
+		return false, err
+	}
+	pending, err := index.FindPendingScan(n.replica.GetReader(raftgroup.GetIndexID(collection.Shard)), collection)
+	return pending != pb.PendingScan_PENDING_SCAN_NONE, err
+}
+
+// checkScanned refuses the grantees of a collection whose index may still have files that were deleted or excluded.
+func (n *nameCheck) checkScanned(access *sharing.Access) error {
+	if access.Role == sharing.RoleNone || access.Role == sharing.RoleOwner || access.Collection.Unpublished {
+		return nil
+	}
+	if isAwaiting, err := n.isAwaitingScan(access.Collection); !isAwaiting || err != nil {
+		return err
+	}
+	return errcode.New(errcode.Unavailable, "collection %q has not been scanned since the metadata was restored; if this lasts, "+
+		"its owner %s must run 'fedstore publish', or 'fedstore restore confirm %[1]s --without-agent'", access.Name, access.GetOwner())
 }
 
 func (n *nameCheck) isRefused(id uint64, owner string) (bool, error) {

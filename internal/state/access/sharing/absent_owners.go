@@ -2,12 +2,14 @@ package sharing
 
 import (
 	"encoding/binary"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
@@ -85,6 +87,10 @@ func (m *mutation) approveNames(
 		return nil, errcode.New(errcode.Denied, "site %s is lost or expelled and cannot act for an owner", approver.GetName())
 	}
 	list, err := ListAbsentOwnerNames(m.tx, registry, request.Owners, m.entry.TimeNanos)
+	if len(request.ListedOwners) > 0 {
+		listedOwners := slices.Sorted(slices.Values(request.ListedOwners))
+		list = slices.DeleteFunc(list, func(access *Access) bool { return !containsOwner(listedOwners, access) })
+	}
 	if err == nil && request.NewOwner != "" {
 		err = RequireEnabledUser(m.tx, request.NewOwner)
 	}
@@ -94,14 +100,18 @@ func (m *mutation) approveNames(
 	if err != nil || len(list) == 0 {
 		return result, err
 	}
-	err = kv.SetMessage(m.tx, makeNameApprovalKey(registry.History, approver.Name, request.Owners), &pb.TransferApproval{
+	stored := &pb.TransferApproval{
 		Site: approver.Name, NewOwner: request.NewOwner, TimeNs: m.entry.TimeNanos,
 		AdminRevocationIndex: approver.AdminRevocationIndex,
-	})
-	if err != nil {
+	}
+	if m.entry.Version >= version.V5 {
+		stored.AbsentOwners = listOwners(list)
+	}
+	if err := kv.SetMessage(m.tx, makeNameApprovalKey(registry.History, approver.Name, request.Owners), stored); err != nil {
 		return nil, err
 	}
 	var approvalKeys [][]byte
+	var validApprovals []*pb.TransferApproval
 	for _, site := range registry.Sites {
 		key, approval := makeNameApprovalKey(registry.History, site.Name, request.Owners), &pb.TransferApproval{}
 		if found, err := kv.GetMessage(m.tx, key, approval); err != nil {
@@ -111,10 +121,10 @@ func (m *mutation) approveNames(
 		}
 		approvalKeys = append(approvalKeys, key)
 		if approval.NewOwner == request.NewOwner && m.isApprovalValid(registry, approval) {
-			result.ApprovalCount++
+			validApprovals = append(validApprovals, approval)
 		}
 	}
-	if result.ApprovalCount < result.RequiredApprovalCount {
+	if list, result.ApprovalCount = m.selectApprovedNames(list, validApprovals, result.RequiredApprovalCount); len(list) == 0 {
 		return result, nil
 	}
 	for _, access := range list[:min(len(list), MaxConfirmationBatchSize)] {
@@ -135,4 +145,36 @@ func (m *mutation) approveNames(
 		err = m.tx.Delete(approvalKeys[i])
 	}
 	return result, err
+}
+
+// selectApprovedNames returns those of list that requiredCount of approvals cover, and the lowest count of any name.
+// From version.V5 on, an approval covers only the owners whom its approver has seen.
+func (m *mutation) selectApprovedNames(list []*Access, approvals []*pb.TransferApproval, requiredCount uint32) (approved []*Access, minCount uint32) {
+	minCount = uint32(len(approvals))
+	for _, access := range list {
+		var count uint32
+		for _, approval := range approvals {
+			if m.entry.Version < version.V5 || containsOwner(approval.AbsentOwners, access) {
+				count++
+			}
+		}
+		if minCount = min(minCount, count); count >= requiredCount {
+			approved = append(approved, access)
+		}
+	}
+	return approved, minCount
+}
+
+// listOwners returns the sorted owners of list.
+func listOwners(list []*Access) (owners []string) {
+	for _, access := range list {
+		owners = append(owners, access.getOwner())
+	}
+	slices.Sort(owners)
+	return slices.Compact(owners)
+}
+
+func containsOwner(sortedOwners []string, access *Access) bool {
+	_, found := slices.BinarySearch(sortedOwners, access.getOwner())
+	return found
 }

@@ -16,7 +16,7 @@ import (
 
 // The keys of these tables begin with History.first_index, so a restore voids them without a write.
 const (
-	tableConfirmation = 'C' // collection or project ID -> empty
+	tableConfirmation = 'C' // collection or project ID -> empty, or 1 for ConfirmNamesRequest.awaits_scan
 	tableActivity     = 'Y' // user -> time at which the user last confirmed or received a suspended name
 	tableNameApproval = 'E' // site, 0x00, ApproveNamesRequest.owners -> TransferApproval
 )
@@ -32,6 +32,24 @@ func IsSuspended(reader kv.Reader, history *pb.History, id uint64) (bool, error)
 	}
 	_, isConfirmed, err := reader.Get(makeKey(tableConfirmation, history.FirstIndex, id))
 	return !isConfirmed, err
+}
+
+// AwaitsScan reports whether the confirmation of the collection with id, in history, withholds it from readers until a scan.
+func AwaitsScan(reader kv.Reader, history *pb.History, id uint64) (bool, error) {
+	value, _, err := reader.Get(makeKey(tableConfirmation, history.GetFirstIndex(), id))
+	return len(value) > 0, err
+}
+
+// setAwaitsScan follows a confirmation of the collection with id. A repetition can only end the wait.
+func (m *mutation) setAwaitsScan(history *pb.History, id uint64, wasSuspended, awaitsScan bool) error {
+	key := makeKey(tableConfirmation, history.FirstIndex, id)
+	if wasSuspended && awaitsScan {
+		return m.tx.Set(key, []byte{1})
+	}
+	if wasAwaiting, err := AwaitsScan(m.tx, history, id); err != nil || !wasAwaiting || awaitsScan {
+		return err
+	}
+	return m.tx.Set(key, nil)
 }
 
 // requireConfirmedManager fails if a restore may have revived the grant or the credentials of the command's user. A
@@ -118,11 +136,11 @@ func applySuspension(tx kv.Writer, entry kv.LogEntry, command *pb.SuspensionComm
 	if request := command.GetApproveNames(); request != nil {
 		return m.approveNames(registry, site, request)
 	}
-	return m.confirmNames(registry.History, command.GetConfirmNames().GetNames())
+	return m.confirmNames(registry.History, command.GetConfirmNames().GetNames(), command.GetConfirmNames().GetAwaitsScan())
 }
 
 // confirmNames confirms all of ownedNames or none. One that is not suspended is no error.
-func (m *mutation) confirmNames(history *pb.History, ownedNames []string) (*pb.ConfirmationResult, error) {
+func (m *mutation) confirmNames(history *pb.History, ownedNames []string, awaitsScan bool) (*pb.ConfirmationResult, error) {
 	if len(ownedNames) > MaxConfirmationBatchSize {
 		return nil, errcode.New(errcode.Invalid, "the confirmation has %d names, expected at most %d",
 			len(ownedNames), MaxConfirmationBatchSize)
@@ -146,6 +164,9 @@ func (m *mutation) confirmNames(history *pb.History, ownedNames []string) (*pb.C
 		isSuspended, err := IsSuspended(m.tx, history, access.GetID())
 		if err == nil && isSuspended {
 			result.Names, err = append(result.Names, access.Name), m.confirmName(history, access)
+		}
+		if err == nil && access.Collection != nil {
+			err = m.setAwaitsScan(history, access.GetID(), isSuspended, awaitsScan)
 		}
 		if err != nil {
 			return nil, err

@@ -14,7 +14,6 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
-	"github.com/fedstore/fedstore/internal/state/index"
 )
 
 // Service implements pb.GuestsServer.
@@ -40,36 +39,19 @@ func (s *Service) CreateGuest(ctx context.Context, message *pb.CreateGuestReques
 	if err := resolved.RequireProject(sharing.RoleManager); err != nil {
 		return nil, err
 	}
+	if err := s.core.RequireConfirmedFiles(ctx, resolved.User, resolved.Name); err != nil {
+		return nil, err
+	}
 	if resolved.Tag == nil {
 		return nil, errcode.New(errcode.Invalid, "a guest reads one tag of project %q, and the request names none", resolved.Name)
 	}
 	guest := &pb.Guest{SecretHash: message.SecretHash, Tag: resolved.Tag.Name, TagId: resolved.Tag.Id, Label: message.Label}
-	if guest.CollectionIds, err = listCollectionsWithItems(ctx, r, resolved); err != nil {
+	if guest.CollectionIds, err = r.ListCollectionsWithItems(ctx, resolved, resolved.Collections); err != nil {
 		return nil, err
 	}
 	return view.NewChangeResponse(s.core.ProposeSharing(ctx, message, r.NewCommand(resolved.Name, &pb.SharingCommand{
 		ReadVersion: message.ReadVersion, Command: &pb.SharingCommand_AddGuest{AddGuest: &pb.Grant{ExpiresNs: message.ExpiresNs, Guest: guest}},
 	})))
-}
-
-// listCollectionsWithItems counts the withdrawn items too, because the guest sees their paths.
-func listCollectionsWithItems(ctx context.Context, r *view.Request, resolved *view.Resolution) (ids []uint64, _ error) {
-	if err := r.WaitForItems(ctx, resolved.Project, view.AppendShardGroups(nil, resolved.Collections)); err != nil {
-		return nil, err
-	}
-	for _, collection := range resolved.Collections {
-		items, err := index.NewItemCursor(r.GetShardReader(collection), resolved.Project.Id, collection.Id, nil, resolved.Visibility.IncludeWithdrawn())
-		if err != nil {
-			return nil, err
-		}
-		if _, hasItem := items.Seek(nil); hasItem {
-			ids = append(ids, collection.Id)
-		}
-		if err := items.Close(); err != nil {
-			return nil, err
-		}
-	}
-	return ids, nil
 }
 
 func (s *Service) SetGuestPolicy(ctx context.Context, message *pb.SetGuestPolicyRequest) (*pb.ChangeNameResponse, error) {

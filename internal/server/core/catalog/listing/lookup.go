@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -32,8 +33,17 @@ func getName(ctx context.Context, r *view.Request, message *pb.GetNameRequest) (
 		return nil, err
 	}
 	info := &pb.NameInfo{}
+	// A mirror needs the emptied collections, in order to delete their directories.
+	var hidden []*pb.Collection
+	if resolved.Project != nil && message.ListsWithheld {
+		if hidden, err = r.ListHiddenCollections(ctx, resolved); err != nil {
+			return nil, err
+		}
+	}
 	for _, collection := range resolved.Collections {
-		info.Collections = append(info.Collections, view.RedactCollection(collection, resolved.User))
+		if !slices.Contains(hidden, collection) {
+			info.Collections = append(info.Collections, view.RedactCollection(collection, resolved.User))
+		}
 	}
 	if resolved.Guest != nil {
 		info.Project = &pb.Project{Id: resolved.Project.Id, Name: resolved.Name, ItemVersion: resolved.Project.ItemVersion}

@@ -31,6 +31,11 @@ func (s *Service) AddGrant(ctx context.Context, message *pb.ProjectRequest) (*pb
 	if err := validateGrantRequest(ctx, r, message); err != nil {
 		return nil, err
 	}
+	if !message.ConfirmsRestoredFiles {
+		if err := s.core.RequireConfirmedFiles(ctx, r.Caller.GetAddress(), message.Project); err != nil {
+			return nil, err
+		}
+	}
 	removesSnapshots := message.RemovesSnapshots && r.Replica.GetVersion(raftgroup.Access) >= version.V4
 	response, err := proposeProjectChange(ctx, s.core, r.Caller, message, &pb.SharingCommand{
 		Command: &pb.SharingCommand_AddGrant{AddGrant: grant}, KeepsRole: message.KeepsRole,

@@ -24,6 +24,11 @@ func changeName(ctx context.Context, core *view.Core, message *pb.ChangeNameRequ
 	if command.User, err = r.GetCallerUser(ctx); err != nil {
 		return nil, nil, err
 	}
+	if command.GetTransferName() != "" {
+		if err := core.RequireConfirmedFiles(ctx, command.User, message.Name); err != nil {
+			return nil, nil, err
+		}
+	}
 	return core.ProposeSharing(ctx, message, command)
 }
 
