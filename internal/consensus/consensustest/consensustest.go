@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/kv/kvtest"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
 )
@@ -24,8 +25,10 @@ func StartSingleNode(t testing.TB, machines []kv.ApplyFunc) *consensus.Node {
 		Site:        Site,
 		SiteID:      1,
 		Directories: []string{t.TempDir()},
-		Machines:    machines,
 		Logger:      slog.New(slog.DiscardHandler),
+	}
+	for _, machine := range machines {
+		config.Machines = append(config.Machines, kvtest.LimitWork(machine))
 	}
 	require.NoError(t, consensus.Bootstrap(config, nil))
 	node, err := consensus.Open(config)

@@ -13,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 )
 
 func TestAdoptionsKeepTheStateConsistent(t *testing.T) {
@@ -25,7 +26,7 @@ func TestAdoptionsKeepTheStateConsistent(t *testing.T) {
 		logIndex := uint64(1000)
 		f.Propose = func(command []byte) ([]byte, error) {
 			logIndex++
-			return durability.Apply(f.state, kv.LogEntry{Index: logIndex, Version: version.V2, Command: command})
+			return durabilitytest.Apply(f.state, kv.LogEntry{Index: logIndex, Version: version.V2, Command: command})
 		}
 		for range 100 {
 			before, digest, table := f.getStripe(saved.Id), dumpState(f.state), f.loadTable()

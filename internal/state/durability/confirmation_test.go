@@ -9,7 +9,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 	"github.com/fedstore/fedstore/internal/state/durability/recovery"
@@ -27,7 +26,7 @@ type confirmationFixture struct {
 func newConfirmationFixture(t *testing.T) *confirmationFixture {
 	f := &confirmationFixture{fixture: &fixture{t: t, state: kv.NewMemory()}}
 	f.Driver = durabilitytest.NewDriver(f.state, func(command []byte) ([]byte, error) {
-		return durability.Apply(f.state, f.getNextEntry(command))
+		return durabilitytest.Apply(f.state, f.getNextEntry(command))
 	})
 	require.NoError(t, f.AddSites(6, 4))
 	for _, site := range f.Registry.Sites {

@@ -8,7 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 	"github.com/fedstore/fedstore/internal/state/durability/recovery"
 )
 
@@ -21,7 +21,7 @@ func TestNothingExpiresAfterARestoreUntilTheHoldsAreComplete(t *testing.T) {
 	require.NoError(t, recovery.PrepareRestore(f.state, entry, 100))
 	f.Propose = func(command []byte) ([]byte, error) {
 		entry.Index, entry.TimeNanos, entry.Command = entry.Index+1, entry.TimeNanos+1e9, command
-		return durability.Apply(f.state, entry)
+		return durabilitytest.Apply(f.state, entry)
 	}
 
 	f.updateCopies(pb.CopyAction_COPY_ACTION_RELEASE, file) // The restore has cancelled the first release.

@@ -8,7 +8,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 )
 
@@ -16,7 +15,7 @@ func TestCommitRefusesAcknowledgementOfEarlierInstance(t *testing.T) {
 	state, logIndex := kv.NewMemory(), uint64(0)
 	f := &fixture{t: t, state: state, Driver: durabilitytest.NewDriver(state, func(command []byte) ([]byte, error) {
 		logIndex++
-		return durability.Apply(state, kv.LogEntry{Index: logIndex, Version: version.V2, Command: command})
+		return durabilitytest.Apply(state, kv.LogEntry{Index: logIndex, Version: version.V2, Command: command})
 	})}
 	require.NoError(t, f.AddSites(14, 10))
 	reportEpoch := func(site string, epoch uint64) {

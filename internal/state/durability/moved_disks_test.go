@@ -9,7 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 )
 
 func TestFormerStoreForgetsMovedDisksOnceTheyAreEmpty(t *testing.T) {
@@ -21,7 +21,7 @@ func TestFormerStoreForgetsMovedDisksOnceTheyAreEmpty(t *testing.T) {
 	entry := kv.LogEntry{Index: 1000, Version: version.V2 - 1}
 	f.Propose = func(command []byte) ([]byte, error) {
 		entry.Index, entry.Command = entry.Index+1, command
-		return durability.Apply(f.state, entry)
+		return durabilitytest.Apply(f.state, entry)
 	}
 	second := proto.CloneOf(f.loadTable().GetStore(group.Site, group.Store))
 	second.Name = "second"

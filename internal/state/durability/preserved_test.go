@@ -8,7 +8,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
@@ -39,7 +38,7 @@ func (f *confirmationFixture) useFencedVersion() {
 	f.Driver = durabilitytest.NewDriver(f.state, func(command []byte) ([]byte, error) {
 		entry := f.getNextEntry(command)
 		entry.Version = version.V3
-		return durability.Apply(f.state, entry)
+		return durabilitytest.Apply(f.state, entry)
 	})
 }
 

@@ -39,7 +39,7 @@ func newRegionFixture(t testing.TB, federationVersion uint32) *regionFixture {
 	f := &regionFixture{fixture: &fixture{t: t, state: kv.NewMemory()}, entry: kv.LogEntry{Version: federationVersion}}
 	f.Driver = durabilitytest.NewDriver(f.state, func(command []byte) ([]byte, error) {
 		f.entry.Index, f.entry.TimeNanos, f.entry.Command = f.entry.Index+1, f.entry.TimeNanos+1e9, command
-		return durability.Apply(f.state, f.entry)
+		return durabilitytest.Apply(f.state, f.entry)
 	})
 	require.NoError(t, f.AddSites(6, 2))
 	require.NoError(t, f.AddNarrowRegion())

@@ -15,7 +15,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/content"
-	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 	"github.com/fedstore/fedstore/internal/state/index"
@@ -72,7 +71,7 @@ func newVersionedModel(t *testing.T, seed uint64, federationVersion uint32) *sna
 		m.logIndex++
 		m.nowNanos += int64(time.Second)
 		entry := kv.LogEntry{Index: m.logIndex, TimeNanos: m.nowNanos, Version: federationVersion, Command: command}
-		return durability.Apply(m.state, entry)
+		return durabilitytest.Apply(m.state, entry)
 	})
 	m.Random = rand.New(rand.NewPCG(seed, 0))
 	require.NoError(t, m.AddSites(5, 2))

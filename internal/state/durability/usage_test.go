@@ -32,7 +32,7 @@ func newUsageFixture(t *testing.T, federationVersion uint32) *usageFixture {
 	f := &usageFixture{t: t, state: kv.NewMemory(), entry: kv.LogEntry{Version: federationVersion}}
 	f.Driver = durabilitytest.NewDriver(f.state, func(command []byte) ([]byte, error) {
 		f.entry.Index, f.entry.TimeNanos, f.entry.Command = f.entry.Index+1, f.entry.TimeNanos+1e9, command
-		return durability.Apply(f.state, f.entry)
+		return durabilitytest.Apply(f.state, f.entry)
 	})
 	f.activateVersion(federationVersion)
 	require.NoError(t, f.AddSites(6, 4))

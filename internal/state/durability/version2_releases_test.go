@@ -10,7 +10,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 )
@@ -19,7 +18,7 @@ import (
 func (m *snapshotModel) activateVersion(federationVersion uint32) {
 	apply := func(command []byte) ([]byte, error) {
 		m.logIndex, m.nowNanos = m.logIndex+1, m.nowNanos+1e9
-		return durability.Apply(m.state, kv.LogEntry{
+		return durabilitytest.Apply(m.state, kv.LogEntry{
 			Index: m.logIndex, TimeNanos: m.nowNanos, Version: federationVersion, Command: command, IsActivation: command == nil,
 		})
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/kv/kvtest"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
@@ -47,7 +48,7 @@ func (s *testShard) applyCommand(command *pb.IndexCommand) ([]byte, error) {
 	require.NoError(s.t, err)
 	previous := &testShard{t: s.t, state: s.state.Clone()}
 	s.logIndex++
-	result, err := Apply(s.state, kv.LogEntry{Index: s.logIndex, Command: encoded})
+	result, err := kvtest.LimitWork(Apply)(s.state, kv.LogEntry{Index: s.logIndex, Command: encoded})
 	if err != nil {
 		require.IsType(s.t, &errcode.Error{}, err)
 		require.Equal(s.t, previous.dumpState(), s.dumpState())

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/kv/kvtest"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
@@ -29,7 +30,7 @@ func (s *testShard) stageItems(stage *pb.IndexStage) *pb.IndexStageResult {
 	stage.ProjectId, stage.CollectionId = testProjectID, testCollectionID
 	command, err := proto.Marshal(&pb.IndexCommand{Command: &pb.IndexCommand_StageItems{StageItems: stage}})
 	require.NoError(s.t, err)
-	value, err := Apply(s.state, kv.LogEntry{Command: command, Version: version.V2})
+	value, err := kvtest.LimitWork(Apply)(s.state, kv.LogEntry{Command: command, Version: version.V2})
 	require.NoError(s.t, err)
 	result := &pb.IndexStageResult{}
 	require.NoError(s.t, proto.Unmarshal(value, result))

@@ -11,7 +11,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
-	"github.com/fedstore/fedstore/internal/state/durability"
 	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 )
 
@@ -20,7 +19,7 @@ func newLatestVersionFixture(t *testing.T) *fixture {
 	f, state, entry := newFixture(t, 0), kv.NewMemory(), kv.LogEntry{Version: version.Supported}
 	f.Driver = durabilitytest.NewDriver(state, func(command []byte) ([]byte, error) {
 		entry.Index, entry.TimeNanos, entry.Command = entry.Index+1, entry.TimeNanos+1e9, command
-		return durability.Apply(state, entry)
+		return durabilitytest.Apply(state, entry)
 	})
 	require.NoError(t, f.AddSites(14, 10))
 	return f

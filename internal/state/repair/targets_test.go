@@ -43,7 +43,7 @@ func newTimedFixture(t testing.TB, federationVersion uint32, diskCounts ...int) 
 	f.Driver = durabilitytest.NewDriver(f.state, func(command []byte) ([]byte, error) {
 		f.entry.Index++
 		f.entry.TimeNanos, f.entry.Command = int64(f.now), command
-		return durability.Apply(f.state, f.entry)
+		return durabilitytest.Apply(f.state, f.entry)
 	})
 	f.Registry.RepairGracePeriodNs = int64(gracePeriod)
 	for i, diskCount := range diskCounts {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/kv/kvtest"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/access/membership/membershiptest"
@@ -60,7 +61,7 @@ func (f *fixture) applyCommand(user, name string, command *pb.SharingCommand) (*
 		command.ReadVersion = f.project.GetVersion()
 	}
 	previous := f.state.Clone()
-	value, err := Apply(f.state, f.entry, command)
+	value, err := kvtest.LimitWork(func(tx kv.Writer, entry kv.LogEntry) ([]byte, error) { return Apply(tx, entry, command) })(f.state, f.entry)
 	if err != nil {
 		require.Equal(f.t, dumpState(f.t, previous), dumpState(f.t, f.state))
 		return nil, err

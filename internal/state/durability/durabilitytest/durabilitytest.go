@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/kv/kvtest"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/erasure"
@@ -44,12 +45,17 @@ func NewDriver(reader kv.Reader, propose func(command []byte) ([]byte, error)) *
 	return &Driver{Reader: reader, Propose: propose, Random: rand.New(rand.NewPCG(1, 2)), Registry: &pb.SiteRegistry{}}
 }
 
+// Apply is durability.Apply within the limits of kvtest.LimitWork.
+func Apply(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
+	return kvtest.LimitWork(durability.Apply)(tx, entry)
+}
+
 // NewMemoryDriver returns a driver that applies commands to state directly, one second apart.
 func NewMemoryDriver(state kv.Writer) *Driver {
 	var logIndex uint64
 	return NewDriver(state, func(command []byte) ([]byte, error) {
 		logIndex++
-		return durability.Apply(state, kv.LogEntry{Index: logIndex, TimeNanos: int64(logIndex) * 1e9, Command: command})
+		return Apply(state, kv.LogEntry{Index: logIndex, TimeNanos: int64(logIndex) * 1e9, Command: command})
 	})
 }
 

@@ -1,6 +1,8 @@
 package durabilitytest
 
 import (
+	"fmt"
+
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/index"
@@ -21,32 +23,61 @@ func (d *Driver) ChangeSnapshots(collectionID uint64, commands ...*pb.SnapshotCo
 
 // SavePrunedFile saves file in one snapshot, deletes it in the next, and prunes the first with a retention of 1 ns.
 func (d *Driver) SavePrunedFile(file *pb.FileVersion) error {
-	item := NewBlobItem(file, 0)
-	stripe, err := d.ReserveRecords(1, pb.SessionPurpose_SESSION_PURPOSE_SNAPSHOT, "", item)
+	if err := d.saveSnapshot(0, false, file); err != nil {
+		return err
+	}
+	if err := d.saveSnapshot(1, true, file); err != nil {
+		return err
+	}
+	return d.pruneAllButLast(file.CollectionId)
+}
+
+// SavePrunedSnapshots saves each of changes, whose paths ascend, in a snapshot, and prunes all but the last with a retention of 1 ns.
+func (d *Driver) SavePrunedSnapshots(changes ...[]*pb.FileVersion) error {
+	for i, files := range changes {
+		if err := d.saveSnapshot(i, false, files...); err != nil {
+			return err
+		}
+	}
+	return d.pruneAllButLast(changes[0][0].CollectionId)
+}
+
+// saveSnapshot commits a snapshot that adds files, or deletes their paths.
+func (d *Driver) saveSnapshot(number int, isDeletion bool, files ...*pb.FileVersion) error {
+	var batch contentstate.EntryBatch
+	var items []*pb.PackItem
+	for _, file := range files {
+		if isDeletion {
+			batch.AddEntry(file.Path, nil)
+		} else {
+			batch.AddEntry(file.Path, contentstate.AppendTreeEntry(nil, index.AppendVersion(nil, file), false))
+			items = append(items, NewBlobItem(file, 0))
+		}
+	}
+	if !isDeletion {
+		stripe, err := d.ReserveRecords(1, pb.SessionPurpose_SESSION_PURPOSE_SNAPSHOT, "", items...)
+		if err == nil {
+			_, err = d.Execute(NewCommitCommand(stripe, items))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	opening := &pb.SnapshotCommand_OpenStage{OpenStage: &pb.OpenStageRequest{RequestId: fmt.Append(nil, number)}}
+	result, err := d.ChangeSnapshots(files[0].CollectionId, &pb.SnapshotCommand{Command: opening})
 	if err != nil {
 		return err
 	}
-	if _, err := d.Execute(NewCommitCommand(stripe, []*pb.PackItem{item})); err != nil {
-		return err
-	}
-	for i, entry := range []contentstate.TreeEntry{contentstate.AppendTreeEntry(nil, index.AppendVersion(nil, file), false), nil} {
-		opening := &pb.SnapshotCommand_OpenStage{OpenStage: &pb.OpenStageRequest{RequestId: []byte{byte(i)}}}
-		result, err := d.ChangeSnapshots(file.CollectionId, &pb.SnapshotCommand{Command: opening})
-		if err != nil {
-			return err
-		}
-		var batch contentstate.EntryBatch
-		batch.AddEntry(file.Path, entry)
-		entries := &pb.StageEntriesCommand{StageId: result.Opened.StageId, PackedEntries: batch.Packed}
-		_, err = d.ChangeSnapshots(file.CollectionId,
-			&pb.SnapshotCommand{Command: &pb.SnapshotCommand_StageEntries{StageEntries: entries}},
-			&pb.SnapshotCommand{Command: &pb.SnapshotCommand_CommitStage{CommitStage: entries.StageId}})
-		if err != nil {
-			return err
-		}
-	}
+	entries := &pb.StageEntriesCommand{StageId: result.Opened.StageId, PackedEntries: batch.Packed}
+	_, err = d.ChangeSnapshots(files[0].CollectionId,
+		&pb.SnapshotCommand{Command: &pb.SnapshotCommand_StageEntries{StageEntries: entries}},
+		&pb.SnapshotCommand{Command: &pb.SnapshotCommand_CommitStage{CommitStage: entries.StageId}})
+	return err
+}
+
+func (d *Driver) pruneAllButLast(collectionID uint64) error {
 	prune := &pb.PruneSnapshotsCommand{Rules: &pb.PruneRules{KeepLastCount: 1}, RetentionPeriodNs: 1}
-	_, err = d.ChangeSnapshots(file.CollectionId, &pb.SnapshotCommand{Command: &pb.SnapshotCommand_PruneSnapshots{PruneSnapshots: prune}})
+	_, err := d.ChangeSnapshots(collectionID, &pb.SnapshotCommand{Command: &pb.SnapshotCommand_PruneSnapshots{PruneSnapshots: prune}})
 	return err
 }
 

@@ -17,7 +17,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/version"
 	raftsimulation "github.com/fedstore/fedstore/internal/consensus/simulation"
-	"github.com/fedstore/fedstore/internal/state/durability"
+	"github.com/fedstore/fedstore/internal/state/durability/durabilitytest"
 )
 
 // The flags -first-seed and -seed-count select the schedules on Raft.
@@ -78,7 +78,7 @@ func (l *lossyLog) deliverCommands(timeNanos int64) error {
 			continue
 		}
 		logIndex := l.GetCurrentView().LogIndex + 1
-		result, err := durability.Apply(l.state, kv.LogEntry{Index: logIndex, TimeNanos: timeNanos, Version: l.version, Command: queued.command})
+		result, err := durabilitytest.Apply(l.state, kv.LogEntry{Index: logIndex, TimeNanos: timeNanos, Version: l.version, Command: queued.command})
 		if errcode.Get(err) == errcode.Other {
 			return err
 		}
