@@ -1,10 +1,8 @@
 package sharing
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
-	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
@@ -166,56 +164,4 @@ func scanRemovals(
 		return visit(changeVersion, change)
 	}
 	return scanItemChanges(reader, projectID, firstVersion, LatestVersion, visitChange)
-}
-
-// pathSet maps its paths to true, and their other ancestors to false.
-type pathSet map[string]bool
-
-func (s pathSet) addPath(path []byte) {
-	for ancestor := range names.WalkAncestors(path) {
-		s[string(ancestor)] = s[string(ancestor)] || len(ancestor) == len(path)
-	}
-}
-
-func (s pathSet) addPaths(paths [][]byte) {
-	for _, path := range paths {
-		s.addPath(path)
-	}
-}
-
-// findRoot returns the outermost path of the set that path is within.
-func (s pathSet) findRoot(path []byte) (root []byte, found bool) {
-	for ancestor := range names.WalkAncestors(path) {
-		if s[string(ancestor)] {
-			root, found = ancestor, true
-		}
-	}
-	return root, found
-}
-
-// coversPath reports whether path is at or beneath a path of the set.
-func (s pathSet) coversPath(path []byte) bool {
-	_, found := s.findRoot(path)
-	return found
-}
-
-// listRoots returns, in byte order, the paths of the set that are beneath no other.
-func (s pathSet) listRoots() (roots [][]byte) {
-	for path := range s {
-		if root, found := s.findRoot([]byte(path)); found && len(root) == len(path) {
-			roots = append(roots, root)
-		}
-	}
-	slices.SortFunc(roots, bytes.Compare)
-	return roots
-}
-
-// hasOverlap reports whether path is at, above or beneath a path of the set.
-func (s pathSet) hasOverlap(path []byte) bool {
-	for ancestor := range names.WalkAncestors(path) {
-		if isMember, found := s[string(ancestor)]; isMember || found && len(ancestor) == len(path) {
-			return true
-		}
-	}
-	return false
 }

@@ -110,8 +110,7 @@ func (g *LinkGraph) IsNamed(path []byte) bool { return g.namedRoots.coversPath(p
 
 // IsAboveNamed reports whether path is not named, but one of its descendants is.
 func (g *LinkGraph) IsAboveNamed(path []byte) bool {
-	_, isAncestor := g.namedRoots[string(path)]
-	return isAncestor && !g.IsNamed(path)
+	return g.namedRoots.hasPathWithin(path) && !g.IsNamed(path)
 }
 
 // ListFiles returns those of path and its ancestors for which an event of the kind FILE is in force.

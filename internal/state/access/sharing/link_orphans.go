@@ -49,7 +49,7 @@ func (g *LinkGraph) removePaths(paths [][]byte) (orphans []Orphan) {
 	removed := pathSet{}
 	removed.addPaths(paths)
 	for _, path := range paths {
-		g.removeSubtree(path, nil)
+		g.removeSubtree(path, pathSet{})
 	}
 	search := newTargetSearch(g)
 	covered := map[string]bool{}
@@ -64,11 +64,9 @@ func (g *LinkGraph) removePaths(paths [][]byte) (orphans []Orphan) {
 				kept.addPath([]byte(entry.path))
 			}
 		}
-		if g.namedRoots.hasOverlap(target) {
-			for path, isMember := range g.namedRoots {
-				if isMember && names.IsWithin([]byte(path), target) && len(g.ListFiles([]byte(path))) == 0 {
-					kept.addPath([]byte(path))
-				}
+		for path := range g.namedRoots.walkSubtree(target) {
+			if len(g.ListFiles([]byte(path))) == 0 {
+				kept.addPath([]byte(path))
 			}
 		}
 		isCovered := search.isNeeded(target)

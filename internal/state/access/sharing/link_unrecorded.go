@@ -150,7 +150,7 @@ func (s *unrecordedSearch) addStage(record *pb.AuditRecord, change *pb.ProjectIt
 	for _, projectPath := range record.Paths {
 		// Federation version 1 recorded an update as the addition of whole collections.
 		name, path := names.SplitProjectPath(projectPath)
-		if u := s.byName[name]; u != nil && isAddition && (version != 0 || len(path) > 0 || len(u.namedPaths) == 0) {
+		if u := s.byName[name]; u != nil && isAddition && (version != 0 || len(path) > 0 || u.namedPaths.isEmpty()) {
 			u.namedPaths.addPath(path)
 		}
 	}

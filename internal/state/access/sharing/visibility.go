@@ -2,25 +2,25 @@ package sharing
 
 import (
 	"math"
+	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
-	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
-// Visibility decides which staged items belong to one version of a project. It is immutable. Its
-// size grows with the number of additions, removed paths and their orphans, not with the number of items.
+// Visibility decides which staged items belong to one version of a project. It is immutable. Beyond its
+// history, its size grows with the number of orphans, not with the number of items.
 type Visibility struct {
-	// stageVersions maps a published stage to the project version that published it.
-	stageVersions map[uint64]uint64
-	// removalVersions maps a collection ID and a path to the latest version that removed it.
-	removalVersions map[uint64]map[string]uint64
-	// partialRemovals are those with kept paths, which removalVersions omits.
-	partialRemovals map[withdrawnPath][]partialRemoval
-	recordCount     int
+	history ItemHistory
+	view    View
+	// hasRemovals and hasWithdrawals tell whether those of history apply to view.
+	hasRemovals, hasWithdrawals bool
+	// orphanRemovals are the link targets that had left the project by view.
+	orphanRemovals map[withdrawnPath][]partialRemoval
+	recordCount    int
 	// HasOrphans tells that link targets may have left with their links.
 	HasOrphans bool
-	// withdrawals is empty unless the version is frozen or tagged, and has withdrawn items.
+	// withdrawals are the targets of withdrawn links.
 	withdrawals map[withdrawnPath][]partialRemoval
 	// withheldPaths is the argument of WithholdItems.
 	withheldPaths map[uint64]map[string]bool
@@ -33,21 +33,13 @@ type partialRemoval struct {
 	keptPaths pathSet
 }
 
-// addRemoval hides the subtree at path, except for keptPaths. version is 0 for a withdrawal.
+// addRemoval hides the orphan at path, except for keptPaths. version is 0 for a withdrawal.
 func (v *Visibility) addRemoval(version, collectionID uint64, path []byte, keptPaths [][]byte) {
-	v.recordCount += 1 + len(keptPaths)
-	if version != 0 && len(keptPaths) == 0 {
-		if v.removalVersions[collectionID] == nil {
-			v.removalVersions[collectionID] = map[string]uint64{}
-		}
-		versions := v.removalVersions[collectionID]
-		versions[string(path)] = max(versions[string(path)], version)
-		return
-	}
-	key, partial, removals := withdrawnPath{collectionID, string(path)}, partialRemoval{version: version}, v.partialRemovals
-	if len(keptPaths) > 0 {
-		partial.keptPaths = pathSet{}
-		partial.keptPaths.addPaths(keptPaths)
+	v.recordCount += countPathRecords(path)
+	key, partial, removals := withdrawnPath{collectionID, string(path)}, partialRemoval{version: version}, v.orphanRemovals
+	for _, keptPath := range keptPaths {
+		partial.keptPaths.addPath(keptPath)
+		v.recordCount += countPathRecords(keptPath)
 	}
 	if version == 0 {
 		removals = v.withdrawals
@@ -65,41 +57,28 @@ func LoadVisibility(reader kv.Reader, projectID, version uint64) (*Visibility, e
 
 // LoadVisibility returns a visibility that hides the withdrawn items.
 func (v View) LoadVisibility(reader kv.Reader) (*Visibility, error) {
-	visibility := &Visibility{
-		stageVersions: map[uint64]uint64{}, removalVersions: map[uint64]map[string]uint64{},
-		partialRemovals: map[withdrawnPath][]partialRemoval{}, withdrawals: map[withdrawnPath][]partialRemoval{},
-	}
-	// The second scan ends at the version that the first has seen, since reader may advance.
-	scanned, hasLinks, mayHaveOrphans := v, false, false
-	err := scanItemChanges(reader, v.ProjectID, 0, v.ItemVersion, func(version uint64, change *pb.ProjectItemChange) error {
-		if len(change.Removals) == 0 {
-			visibility.stageVersions[change.StageId] = version
-		}
-		for _, removal := range change.Removals {
-			visibility.addRemoval(version, removal.CollectionId, removal.Path, nil)
-		}
-		visibility.recordCount++
-		if v.ItemVersion == LatestVersion {
-			scanned.ItemVersion = version
-		}
-		mayHaveOrphans = mayHaveOrphans || hasLinks && hidesOrphans(version, change)
-		hasLinks = hasLinks || len(change.LinkEvents) > 0
-		return nil
-	})
+	history, err := loadItemHistory(reader, v, v.ItemVersion)
 	if err != nil {
 		return nil, err
 	}
-	err = v.scanWithdrawals(reader, func(_ uint64, withdrawal *pb.ProjectWithdrawal) error {
-		for _, removal := range withdrawal.Removals {
-			visibility.addRemoval(0, removal.CollectionId, removal.Path, nil)
-		}
-		mayHaveOrphans = hasLinks
-		return nil
-	})
-	if err != nil || !mayHaveOrphans {
-		return visibility, err
+	return history.LoadVisibility(reader, v)
+}
+
+// LoadVisibility returns the visibility of v, which h must cover. It reads reader only to find orphans.
+func (h *ItemHistory) LoadVisibility(reader kv.Reader, v View) (*Visibility, error) {
+	isReached := func(version uint64) bool { return version != 0 && version <= v.ItemVersion }
+	visibility := &Visibility{
+		history: *h, view: v, recordCount: h.recordCount,
+		hasRemovals: isReached(h.firstRemovalVersion), hasWithdrawals: slices.ContainsFunc(h.withdrawals, v.isInScope),
+		orphanRemovals: map[withdrawnPath][]partialRemoval{}, withdrawals: map[withdrawnPath][]partialRemoval{},
 	}
-	visibility.HasOrphans = true
+	visibility.HasOrphans = isReached(h.firstOrphanVersion) || visibility.hasWithdrawals && isReached(h.firstLinkVersion)
+	if !visibility.HasOrphans {
+		return visibility, nil
+	}
+	// This scan ends at the version that the history has seen, since reader may advance.
+	scanned := v
+	scanned.ItemVersion = min(v.ItemVersion, h.bounds.ItemVersion)
 	return visibility, scanned.ScanOrphans(reader, func(version uint64, isStaged bool, orphans map[uint64][]Orphan) {
 		if isStaged {
 			return
@@ -120,7 +99,7 @@ func (v *Visibility) GetItemVersion(stageID, collectionID uint64, path []byte) u
 	if v.IsWithdrawn(collectionID, path) {
 		return 0
 	}
-	if version := v.stageVersions[stageID]; version != 0 && version > v.GetRemovalVersion(collectionID, path) {
+	if version := v.getStageVersion(stageID); version != 0 && version > v.GetRemovalVersion(collectionID, path) {
 		return version
 	}
 	return 0
@@ -128,14 +107,16 @@ func (v *Visibility) GetItemVersion(stageID, collectionID uint64, path []byte) u
 
 // GetRemovalVersion returns the latest version with a removal that covers path, or 0.
 func (v *Visibility) GetRemovalVersion(collectionID uint64, path []byte) uint64 {
-	removals := v.removalVersions[collectionID]
-	if removals == nil && len(v.partialRemovals) == 0 {
+	if !v.hasRemovals && len(v.orphanRemovals) == 0 {
 		return 0
 	}
 	var latest uint64
+	// One conversion serves all ancestors, which are prefixes.
+	text := string(path)
 	for ancestor := range names.WalkAncestors(path) {
-		latest = max(latest, removals[string(ancestor)])
-		for _, partial := range v.partialRemovals[withdrawnPath{collectionID, string(ancestor)}] {
+		key := withdrawnPath{collectionID, text[:len(ancestor)]}
+		latest = max(latest, findLastVersion(v.history.removalVersions[key], v.view.ItemVersion))
+		for _, partial := range v.orphanRemovals[key] {
 			if !partial.keptPaths.hasOverlap(path) {
 				latest = max(latest, partial.version)
 			}
@@ -144,11 +125,18 @@ func (v *Visibility) GetRemovalVersion(collectionID uint64, path []byte) uint64 
 	return latest
 }
 
+// getStageVersion returns the version that published the stage with stageID, or 0.
+func (v *Visibility) getStageVersion(stageID uint64) uint64 {
+	return findLastVersion(v.history.stageVersions[stageID], v.view.ItemVersion)
+}
+
 // IsPublished reports whether the stage with stageID has been published.
-func (v *Visibility) IsPublished(stageID uint64) bool { return v.stageVersions[stageID] != 0 }
+func (v *Visibility) IsPublished(stageID uint64) bool { return v.getStageVersion(stageID) != 0 }
 
 // IgnoreRemovals returns the visibility that the project would have if nothing had been removed.
-func (v *Visibility) IgnoreRemovals() *Visibility { return &Visibility{stageVersions: v.stageVersions} }
+func (v *Visibility) IgnoreRemovals() *Visibility {
+	return &Visibility{history: v.history, view: v.view}
+}
 
 // GetRecordCount returns the number of stages and removals held, as a measure of memory.
 func (v *Visibility) GetRecordCount() int { return v.recordCount }

@@ -2,6 +2,7 @@ package sharing
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
@@ -57,8 +58,22 @@ func GetView(project *pb.Project, tag *pb.Tag) View {
 	return view
 }
 
+// isInScope reports whether the withdrawal with scope applies to v.
+func (v View) isInScope(scope withdrawalScope) bool {
+	return v.ItemVersion < scope.version && scope.version <= v.HoldVersion && (scope.tagID == 0 || scope.tagID == v.TagID)
+}
+
 // scanWithdrawals visits the withdrawals from v, oldest first.
 func (v View) scanWithdrawals(reader kv.Reader, visit func(version uint64, withdrawal *pb.ProjectWithdrawal) error) error {
+	return v.scanWithdrawalsOfAllTags(reader, func(version uint64, withdrawal *pb.ProjectWithdrawal) error {
+		if !v.isInScope(withdrawalScope{version, withdrawal.TagId}) {
+			return nil
+		}
+		return visit(version, withdrawal)
+	})
+}
+
+func (v View) scanWithdrawalsOfAllTags(reader kv.Reader, visit func(version uint64, withdrawal *pb.ProjectWithdrawal) error) error {
 	if v.HoldVersion <= v.ItemVersion {
 		return nil
 	}
@@ -66,7 +81,7 @@ func (v View) scanWithdrawals(reader kv.Reader, visit func(version uint64, withd
 	upper := makeKey(tableWithdrawal, v.ProjectID, v.HoldVersion+1)
 	return kv.ScanRange(reader, lower, upper, func(key, value []byte) error {
 		withdrawal := &pb.ProjectWithdrawal{}
-		if err := decodeValue(key, value, withdrawal); err != nil || withdrawal.TagId != 0 && withdrawal.TagId != v.TagID {
+		if err := decodeValue(key, value, withdrawal); err != nil {
 			return err
 		}
 		return visit(binary.BigEndian.Uint64(key[len(key)-8:]), withdrawal)
@@ -75,11 +90,16 @@ func (v View) scanWithdrawals(reader kv.Reader, visit func(version uint64, withd
 
 // IsWithdrawn reports whether a withdrawal covers path, or it is withheld.
 func (v *Visibility) IsWithdrawn(collectionID uint64, path []byte) bool {
-	if isWithheld := v.IsWithheld(collectionID, path); isWithheld || len(v.withdrawals) == 0 {
+	if isWithheld := v.IsWithheld(collectionID, path); isWithheld || !v.hasWithdrawals && len(v.withdrawals) == 0 {
 		return isWithheld
 	}
+	text := string(path)
 	for ancestor := range names.WalkAncestors(path) {
-		for _, withdrawal := range v.withdrawals[withdrawnPath{collectionID, string(ancestor)}] {
+		key := withdrawnPath{collectionID, text[:len(ancestor)]}
+		if v.hasWithdrawals && slices.ContainsFunc(v.history.withdrawalsByPath[key], v.view.isInScope) {
+			return true
+		}
+		for _, withdrawal := range v.withdrawals[key] {
 			if !withdrawal.keptPaths.hasOverlap(path) {
 				return true
 			}
@@ -91,6 +111,6 @@ func (v *Visibility) IsWithdrawn(collectionID uint64, path []byte) bool {
 // IncludeWithdrawn returns the visibility of the version's manifest, which no withdrawal changes.
 func (v *Visibility) IncludeWithdrawn() *Visibility {
 	manifest := *v
-	manifest.withdrawals, manifest.withheldPaths = nil, nil
+	manifest.hasWithdrawals, manifest.withdrawals, manifest.withheldPaths = false, nil, nil
 	return &manifest
 }

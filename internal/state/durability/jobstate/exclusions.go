@@ -29,9 +29,10 @@ func LoadExclusions(reader kv.Reader, collectionID uint64) (*Exclusions, error) 
 	e, prefix := &Exclusions{map[string]bool{}, map[string]bool{}}, encodeExclusionKey(collectionID, nil)
 	return e, kv.ScanPrefix(reader, prefix, func(key, value []byte) error {
 		path := key[len(prefix):]
-		if e.isExcluded[string(path)] = value[0] == 1; value[0] == 0 {
+		text := string(path)
+		if e.isExcluded[text] = value[0] == 1; value[0] == 0 {
 			for ancestor := range names.WalkAncestors(path) {
-				e.hasIncludedPart[string(ancestor)] = true
+				e.hasIncludedPart[text[:len(ancestor)]] = true
 			}
 		}
 		return nil

@@ -98,9 +98,10 @@ func (s *itemSource) dropOrphans(ctx context.Context) error {
 	for _, orphan := range orphans {
 		kept, keptAncestors := linktargets.Subtrees{}, map[string]bool{}
 		for _, path := range orphan.KeptPaths {
-			kept[string(path)] = true
+			text := string(path)
+			kept[text] = true
 			for ancestor := range names.WalkAncestors(path) {
-				keptAncestors[string(ancestor)] = true
+				keptAncestors[text[:len(ancestor)]] = true
 			}
 		}
 		getPolicy := func(path []byte) mergePolicy {

@@ -50,6 +50,10 @@ func finishWithdrawal(
 			return err
 		}
 		for _, selected := range uncounted {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			r.Progress.AddWork()
 			for _, collection := range resolved.SelectCollections([]byte(selected.collectionName)) {
 				if !sharing.MayWithdraw(r.Caller.GetAddress(), project, collection) {
 					continue
@@ -77,6 +81,10 @@ func listRefusedWithdrawals(
 		return nil, err
 	}
 	for _, selected := range selectors {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		r.Progress.AddWork()
 		var tagNames []string
 		for _, resolved := range views {
 			for _, collection := range resolved.SelectCollections([]byte(selected.collectionName)) {

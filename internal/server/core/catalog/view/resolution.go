@@ -152,6 +152,8 @@ type resolutionCache struct {
 	appliedIndex uint64
 	resolutions  *cache.Cache[resolutionKey, *Resolution]
 	visibilities *cache.Cache[sharing.View, *sharing.Visibility]
+	// histories is by project ID.
+	histories *cache.Cache[uint64, *sharing.ItemHistory]
 }
 
 func newResolutionCache(replica *consensus.Node) *resolutionCache {
@@ -159,6 +161,7 @@ func newResolutionCache(replica *consensus.Node) *resolutionCache {
 		replica:      replica,
 		resolutions:  cache.New[resolutionKey, *Resolution](maxCachedCollectionCount),
 		visibilities: cache.New[sharing.View, *sharing.Visibility](maxCachedVisibilityRecordCount),
+		histories:    cache.New[uint64, *sharing.ItemHistory](maxCachedVisibilityRecordCount),
 	}
 }
 
@@ -275,7 +278,11 @@ func (c *resolutionCache) LoadVisibility(reader kv.Reader, key sharing.View) (*s
 		return visibility, nil
 	}
 	loaded, err, _ := c.loads.Do(fmt.Sprint(key), func() (any, error) {
-		visibility, err := key.LoadVisibility(reader)
+		history, err := c.loadHistory(reader, key)
+		if err != nil {
+			return nil, err
+		}
+		visibility, err := history.LoadVisibility(reader, key)
 		if err != nil {
 			return nil, err
 		}
@@ -286,6 +293,31 @@ func (c *resolutionCache) LoadVisibility(reader kv.Reader, key sharing.View) (*s
 	})
 	visibility, _ = loaded.(*sharing.Visibility)
 	return visibility, err
+}
+
+// loadHistory returns a history that covers key, and that the other views of its project share.
+func (c *resolutionCache) loadHistory(reader kv.Reader, key sharing.View) (*sharing.ItemHistory, error) {
+	for {
+		c.mutex.RLock()
+		history, _ := c.histories.Get(key.ProjectID)
+		c.mutex.RUnlock()
+		if history.CoversView(key) {
+			return history, nil
+		}
+		// The load of another request may have an older reader, and is then repeated.
+		loaded, err, _ := c.loads.Do(fmt.Sprint(key.ProjectID), func() (any, error) {
+			history, err := sharing.LoadItemHistory(reader, key)
+			if err == nil {
+				c.mutex.Lock()
+				defer c.mutex.Unlock()
+				c.histories.SetWeighted(key.ProjectID, history, 1+history.GetRecordCount())
+			}
+			return history, err
+		})
+		if history, _ = loaded.(*sharing.ItemHistory); err != nil || history.CoversView(key) {
+			return history, err
+		}
+	}
 }
 
 // MarkIfWithdrawn reduces the entry of a withdrawn item to what the manifest and a listing show. A
