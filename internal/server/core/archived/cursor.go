@@ -29,7 +29,9 @@ type Cursor struct {
 	isInIndex bool
 	// isReusable is set if Seek has found file only in the archive, until GetFile passes it to a caller that may change it.
 	isReusable bool
-	err        error
+	// The tree has no entry from hiddenStart up to hiddenEnd, so a later seek does not resolve those records again.
+	hiddenStart, hiddenEnd []byte
+	err                    error
 }
 
 // NewCursor returns an unpositioned cursor, which the caller must close. A nil durability leaves the archive out.
@@ -92,9 +94,13 @@ func (c *Cursor) SeekBefore(target, end []byte) ([]byte, bool) {
 	if c.records == nil {
 		return c.seekEntry(target, end)
 	}
+	start := target
+	if bytes.Compare(c.hiddenStart, target) <= 0 && bytes.Compare(target, c.hiddenEnd) <= 0 {
+		start, target = c.hiddenStart, c.hiddenEnd
+	}
 	for c.err == nil {
-		// No record is at or beneath an indexed path that follows the last record.
-		recorded, hasRecord := c.records.Seek(target)
+		// No visible record is at or beneath an indexed path that follows the last record.
+		recorded, hasRecord := c.resolver.seekRecord(target)
 		if !hasRecord {
 			return c.seekEntry(target, end)
 		}
@@ -114,7 +120,8 @@ func (c *Cursor) SeekBefore(target, end []byte) ([]byte, bool) {
 			c.isInIndex, c.isReusable = false, true
 			return path, true
 		}
-		target = limit
+		c.hiddenStart, c.hiddenEnd = append(c.hiddenStart[:0], start...), limit
+		start, target = c.hiddenStart, limit
 	}
 	return nil, false
 }

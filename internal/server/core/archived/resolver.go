@@ -21,6 +21,8 @@ type resolver struct {
 	exclusions   []names.Exclusion
 	// openDirectory is the last result of isDirectoryOpen that was true. So are its ancestors.
 	openDirectory []byte
+	// closedPrefix is the child prefix of the last directory that isDirectoryOpen found closed, or nil.
+	closedPrefix []byte
 }
 
 func newResolver(shard kv.Reader, records *contentstate.ArchiveCursor, collection *pb.Collection) (_ *resolver, err error) {
@@ -113,6 +115,10 @@ func (r *resolver) findArchivedLeaf(path []byte) (*pb.FileVersion, error) {
 // isDirectoryOpen reports whether the tree can have entries in directory: neither it nor an ancestor is excluded,
 // a file or a link.
 func (r *resolver) isDirectoryOpen(directory []byte) (bool, error) {
+	if r.isInClosedDirectory(directory) {
+		return false, nil
+	}
+	isOpen := true
 	for ancestor := range names.WalkAncestors(directory) {
 		if names.IsWithin(r.openDirectory, ancestor) {
 			break
@@ -125,16 +131,40 @@ func (r *resolver) isDirectoryOpen(directory []byte) (bool, error) {
 			file, err = r.findArchivedLeaf(ancestor)
 		}
 		isFile := file != nil && !file.Type.IsDirectory()
-		if err != nil || isFile && (hash != nil || !r.hasEntryBeneath(ancestor)) || r.isExcluded(ancestor, true) {
+		if err != nil {
 			return false, err
 		}
+		// The walk continues to the outermost closed directory, whose whole subtree seekRecord skips.
+		if isFile && (hash != nil || !r.hasEntryBeneath(ancestor)) || r.isExcluded(ancestor, true) {
+			isOpen, r.closedPrefix = false, getChildPrefix(ancestor)
+		}
 	}
-	r.openDirectory = append(r.openDirectory[:0], directory...)
-	return true, nil
+	if isOpen {
+		r.openDirectory = append(r.openDirectory[:0], directory...)
+	}
+	return isOpen, nil
+}
+
+// isInClosedDirectory reports whether path is known to be beneath a directory that is not open.
+func (r *resolver) isInClosedDirectory(path []byte) bool {
+	return r.closedPrefix != nil && bytes.HasPrefix(path, r.closedPrefix)
+}
+
+// seekRecord is Seek of the records, but skips those that are known to be in a closed directory.
+func (r *resolver) seekRecord(target []byte) ([]byte, bool) {
+	if !r.isInClosedDirectory(target) {
+		if path, found := r.records.Seek(target); !found || !r.isInClosedDirectory(path) {
+			return path, found
+		}
+	}
+	return r.records.Seek(kv.GetPrefixEnd(r.closedPrefix))
 }
 
 // findVisibleLeaf is findArchivedLeaf, but returns nil if the index conflicts with it, or an exclusion hides it.
 func (r *resolver) findVisibleLeaf(path []byte) (*pb.FileVersion, error) {
+	if r.isInClosedDirectory(path) {
+		return nil, nil
+	}
 	file, err := r.findArchivedLeaf(path)
 	if file == nil || err != nil || r.isExcluded(path, file.Type.IsDirectory()) {
 		return nil, err
@@ -162,7 +192,7 @@ func (r *resolver) hasVisibleLeafBeneath(directory []byte) (bool, error) {
 		if file, err := r.findVisibleLeaf(path); file != nil || err != nil {
 			return err == nil, err
 		}
-		path, found = r.records.Seek(names.AppendSuccessor(nil, path))
+		path, found = r.seekRecord(names.AppendSuccessor(nil, path))
 	}
 	return false, nil
 }

@@ -152,9 +152,10 @@ func listScopes(paths, traversedDirectories [][]byte) (scopes []*diffScope) {
 		scopes = append(scopes, &diffScope{path: path})
 	}
 	for _, path := range slices.Concat(paths, traversedDirectories) {
+		text := string(path) // The ancestors share it.
 		for ancestor := range names.WalkAncestors(path) {
 			if len(ancestor) < len(path) && !isListed[string(ancestor)] {
-				isListed[string(ancestor)], scopes = true, append(scopes, &diffScope{path: ancestor, isAncestor: true})
+				isListed[text[:len(ancestor)]], scopes = true, append(scopes, &diffScope{path: ancestor, isAncestor: true})
 			}
 		}
 	}
@@ -277,7 +278,7 @@ type diffPage struct {
 	reusedFiles map[uint32]*pb.FileVersion
 	// visitedCount and pathBytes bound the page.
 	visitedCount, pathBytes int
-	path                    []byte
+	path, seekEnd           []byte
 	entry                   contentstate.TreeEntry
 }
 
@@ -324,16 +325,27 @@ func (p *diffPage) Seek(target []byte) ([]byte, bool) {
 	if p.request.Candidates != nil {
 		return seekSortedPaths(p.request.Candidates.Paths, target)
 	}
-	path, found := p.entries.Seek(target)
+	path, found := seekSortedPaths(p.failedPaths, target)
 	selectLeast := func(other []byte, hasOther bool) {
 		if hasOther && (!found || bytes.Compare(other, path) < 0) {
 			path, found = other, true
 		}
 	}
 	selectLeast(p.tree.SeekPath(target, p.tree.State.HasBase))
-	selectLeast(seekSortedPaths(p.failedPaths, target))
+	if found {
+		// The bound keeps the work between two paths of the tree from growing with the hidden records after them.
+		selectLeast(p.seekIndexedPath(target, path))
+	} else {
+		path, found = p.entries.Seek(target)
+	}
 	p.path = append(p.path[:0], path...)
 	return p.path, found
+}
+
+// seekIndexedPath is Seek of the index and the archive, but may return false instead of a path that follows last.
+func (p *diffPage) seekIndexedPath(target, last []byte) ([]byte, bool) {
+	p.seekEnd = names.AppendSuccessor(p.seekEnd[:0], last)
+	return p.entries.SeekBefore(target, p.seekEnd)
 }
 
 func seekSortedPaths(paths [][]byte, target []byte) ([]byte, bool) {
@@ -388,7 +400,7 @@ func (p *diffPage) compareScope(scope *diffScope) (isDone bool, _ error) {
 
 // findIndexedVersion returns the packed version of path, or nil.
 func (p *diffPage) findIndexedVersion(path []byte) []byte {
-	if actual, found := p.entries.Seek(path); found && bytes.Equal(actual, path) {
+	if actual, found := p.seekIndexedPath(path, path); found && bytes.Equal(actual, path) {
 		return p.entries.GetValue()
 	}
 	return nil
