@@ -82,8 +82,16 @@ type LogEntry struct {
 
 // ApplyFunc is a deterministic state machine whose whole state is in tx. An *errcode.Error rejects
 // the command and is returned to the proposer; the function must not have written in that case.
-// Any other error is a storage failure.
+// If it has, it returns a *LateRejectionError. Any other error is a storage failure.
 type ApplyFunc func(tx Writer, entry LogEntry) (result []byte, err error)
+
+// LateRejectionError rejects a command that has written. It does not wrap Rejection, so a caller that cannot discard
+// those writes takes it for a storage failure.
+type LateRejectionError struct{ Rejection error }
+
+func (e *LateRejectionError) Error() string {
+	return "the entry was rejected after it wrote: " + e.Rejection.Error()
+}
 
 // GetPrefixEnd returns the least key above every key with prefix, or nil if there is none.
 func GetPrefixEnd(prefix []byte) []byte {

@@ -38,12 +38,16 @@ type Applier struct {
 	results map[uint32][]*pb.RaftOutcome
 	// hashPoints holds each change of the running hash during the last Apply.
 	hashPoints []HashPoint
+	// setSavepoint is that of the spaces of the last Apply.
+	setSavepoint func() (rollBack func() error)
 }
 
 // Spaces are the two key spaces of a group within one transaction.
 type Spaces struct {
 	Machine  kv.Writer
 	Requests kv.Writer
+	// SetSavepoint, if set, returns a function that discards the later writes to both spaces.
+	SetSavepoint func() (rollBack func() error)
 }
 
 // NewApplier returns an applier whose key spaces are at state, which is nil if they are empty.
@@ -55,7 +59,7 @@ func NewApplier(machine kv.ApplyFunc, state *pb.RaftAppliedState) *Applier {
 // atomically with the writes to spaces. After an error the applier is unusable.
 func (a *Applier) Apply(spaces Spaces, entries []*raftpb.Entry) (*pb.RaftAppliedState, []*pb.RaftOutcome, error) {
 	previous := a.state
-	a.hashPoints = nil
+	a.hashPoints, a.setSavepoint = nil, spaces.SetSavepoint
 	a.state = &pb.RaftAppliedState{
 		Index: previous.GetIndex(), Term: previous.GetTerm(), TermStarts: previous.GetTermStarts(), TimeNs: previous.GetTimeNs(),
 		Membership: previous.GetMembership(),
@@ -198,6 +202,21 @@ func (a *Applier) expireRequests(requests kv.Writer) error {
 	})
 }
 
+// runAtomically is runHashed, but discards the writes of a command that is rejected after them. Each replica would
+// otherwise stop at that entry, also after a restart.
+func (a *Applier) runAtomically(tx kv.Writer, entry kv.LogEntry) ([]byte, error) {
+	if a.setSavepoint == nil {
+		return a.runHashed(tx, entry)
+	}
+	rollBack, runningHash, pointCount := a.setSavepoint(), a.state.GetRunningHash(), len(a.hashPoints)
+	value, err := a.runHashed(tx, entry)
+	if late, isLate := errors.AsType[*kv.LateRejectionError](err); isLate {
+		a.state.RunningHash, a.hashPoints = runningHash, a.hashPoints[:pointCount]
+		return nil, cmp.Or(rollBack(), late.Rejection)
+	}
+	return value, err
+}
+
 func (a *Applier) runMachine(tx kv.Writer, command *pb.RaftCommand) (*pb.RaftResult, error) {
 	entry := kv.LogEntry{
 		Index: a.state.GetIndex(), TimeNanos: a.state.GetTimeNs(), Command: command.GetBody(),
@@ -218,7 +237,7 @@ func (a *Applier) runMachine(tx kv.Writer, command *pb.RaftCommand) (*pb.RaftRes
 		}
 	}
 	if err == nil {
-		result.Value, err = a.runHashed(tx, entry)
+		result.Value, err = a.runAtomically(tx, entry)
 	}
 	if _, isRejection := errors.AsType[*errcode.Error](err); isRejection {
 		result.Value, result.Failure = nil, errcode.ToFailure(err)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -205,10 +206,30 @@ type spaceWriter struct {
 // newSpaces returns the key spaces of group in batch, and the function to call after their last use.
 func newSpaces(batch *pebble.Batch, group uint32) (_ protocol.Spaces, closeIterators func()) {
 	machine, requests := newSpaceWriter(batch, makePrefix(group, kindMachine)), newSpaceWriter(batch, makePrefix(group, kindRequests))
-	return protocol.Spaces{Machine: machine, Requests: requests}, func() {
+	closeIterators = func() {
 		machine.closeIterators()
 		requests.closeIterators()
 	}
+	setSavepoint := func() func() error {
+		size, count := batch.Len(), batch.Count()
+		return func() error {
+			closeIterators()
+			return truncateBatch(batch, size, count)
+		}
+	}
+	return protocol.Spaces{Machine: machine, Requests: requests, SetSavepoint: setSavepoint}, closeIterators
+}
+
+// truncateBatch keeps the first count records of batch, which end at size. It rebuilds the index, since Pebble has no savepoints.
+func truncateBatch(batch *pebble.Batch, size int, count uint32) error {
+	records := slices.Clone(batch.Repr()[:size])
+	batchrepr.SetCount(records, count)
+	var kept pebble.Batch
+	if err := kept.SetRepr(records); err != nil {
+		return err
+	}
+	batch.Reset()
+	return batch.Apply(&kept, nil)
 }
 
 func newSpaceWriter(batch *pebble.Batch, prefix []byte) *spaceWriter {

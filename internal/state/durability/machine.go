@@ -89,7 +89,7 @@ func ApplyCommands(tx kv.Writer, entry kv.LogEntry, commands ...*pb.DurabilityCo
 		if err := executeCommand(t, command); err != nil {
 			var rejection *errcode.Error
 			if t.HasWritten && errors.As(err, &rejection) {
-				return nil, fmt.Errorf("durability entry %d was rejected after it wrote: %s", entry.Index, err.Error())
+				return nil, &kv.LateRejectionError{Rejection: err}
 			}
 			return nil, err
 		}

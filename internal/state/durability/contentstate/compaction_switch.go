@@ -2,7 +2,6 @@ package contentstate
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -198,7 +197,7 @@ func (s *stripeSwitch) saveSwitch(command *pb.SwitchStripesCommand) error {
 	}
 	for i, source := range s.sources {
 		if remaining := source.ReferenceCount + uint64(s.references[source.Id]); remaining != 0 {
-			return fmt.Errorf("stripe %d has %d references after its replacement", source.Id, remaining)
+			return errcode.New(errcode.Conflict, "stripe %d has %d references after its replacement", source.Id, remaining)
 		}
 		if err := s.saveReplacedStripe(source, replacements[i]); err != nil {
 			return err
