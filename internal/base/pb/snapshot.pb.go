@@ -929,8 +929,11 @@ func (x *PruneSnapshotsCommand) GetElapsedDeleteAfterNs() int64 {
 
 // SweepPathsCommand deletes the entries that no snapshot shows, and releases the copies that nothing refers to.
 type SweepPathsCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Paths         [][]byte               `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Paths [][]byte               `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	// If set, Apply ends after changes of this much work, and the proposer repeats the command while
+	// SnapshotResult.is_sweep_incomplete is set.
+	MaxWorkBytes  uint32 `protobuf:"varint,2,opt,name=max_work_bytes,json=maxWorkBytes,proto3" json:"max_work_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -970,6 +973,13 @@ func (x *SweepPathsCommand) GetPaths() [][]byte {
 		return x.Paths
 	}
 	return nil
+}
+
+func (x *SweepPathsCommand) GetMaxWorkBytes() uint32 {
+	if x != nil {
+		return x.MaxWorkBytes
+	}
+	return 0
 }
 
 // SweepBlobsCommand drops the parts that have expired, and the traces of stripes that are gone.
@@ -1479,9 +1489,11 @@ type SnapshotResult struct {
 	// The committed snapshot, or the pruned ones. A commit with pending entries has none.
 	Snapshots []*Snapshot `protobuf:"bytes,4,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	// For begin_sweep.
-	TimeNs        int64 `protobuf:"varint,5,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeNs int64 `protobuf:"varint,5,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	// For sweep_paths: max_work_bytes has left changes for a repetition.
+	IsSweepIncomplete bool `protobuf:"varint,6,opt,name=is_sweep_incomplete,json=isSweepIncomplete,proto3" json:"is_sweep_incomplete,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SnapshotResult) Reset() {
@@ -1547,6 +1559,13 @@ func (x *SnapshotResult) GetTimeNs() int64 {
 		return x.TimeNs
 	}
 	return 0
+}
+
+func (x *SnapshotResult) GetIsSweepIncomplete() bool {
+	if x != nil {
+		return x.IsSweepIncomplete
+	}
+	return false
 }
 
 // StageScanRequest asks a core to stage the differences between the index and the last snapshot. The
@@ -2387,9 +2406,10 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\x15PruneSnapshotsCommand\x12-\n" +
 	"\x05rules\x18\x01 \x01(\v2\x17.fedstore.v1.PruneRulesR\x05rules\x12.\n" +
 	"\x13retention_period_ns\x18\x02 \x01(\x03R\x11retentionPeriodNs\x12;\n" +
-	"\x17elapsed_delete_after_ns\x187 \x01(\x03B\x04\x88\xb5\x18\x03R\x14elapsedDeleteAfterNs\")\n" +
+	"\x17elapsed_delete_after_ns\x187 \x01(\x03B\x04\x88\xb5\x18\x03R\x14elapsedDeleteAfterNs\"U\n" +
 	"\x11SweepPathsCommand\x12\x14\n" +
-	"\x05paths\x18\x01 \x03(\fR\x05paths\"\x87\x01\n" +
+	"\x05paths\x18\x01 \x03(\fR\x05paths\x12*\n" +
+	"\x0emax_work_bytes\x18\x02 \x01(\rB\x04\x88\xb5\x18\x05R\fmaxWorkBytes\"\x87\x01\n" +
 	"\x11SweepBlobsCommand\x12\x1f\n" +
 	"\vpart_hashes\x18\x01 \x03(\fR\n" +
 	"partHashes\x12\x16\n" +
@@ -2428,14 +2448,15 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\x10archive_versions\x18\xac\x02 \x01(\v2#.fedstore.v1.ArchiveVersionsCommandB\x04\x88\xb5\x18\x04H\x00R\x0farchiveVersions\x12<\n" +
 	"\vundo_prunes\x18\xad\x02 \x01(\v2\x12.fedstore.v1.EmptyB\x04\x88\xb5\x18\x04H\x00R\n" +
 	"undoPrunesB\t\n" +
-	"\acommand\"\xde\x01\n" +
+	"\acommand\"\x8e\x02\n" +
 	"\x0eSnapshotResult\x126\n" +
 	"\x06opened\x18\x01 \x01(\v2\x1e.fedstore.v1.OpenStageResponseR\x06opened\x12\x1d\n" +
 	"\n" +
 	"is_aborted\x18\x02 \x01(\bR\tisAborted\x12'\n" +
 	"\x0fpending_indexes\x18\x03 \x03(\rR\x0ependingIndexes\x123\n" +
 	"\tsnapshots\x18\x04 \x03(\v2\x15.fedstore.v1.SnapshotR\tsnapshots\x12\x17\n" +
-	"\atime_ns\x18\x05 \x01(\x03R\x06timeNs\"\xbb\x04\n" +
+	"\atime_ns\x18\x05 \x01(\x03R\x06timeNs\x12.\n" +
+	"\x13is_sweep_incomplete\x18\x06 \x01(\bR\x11isSweepIncomplete\"\xbb\x04\n" +
 	"\x10StageScanRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x19\n" +
 	"\bstage_id\x18\x02 \x01(\x04R\astageId\x12\x14\n" +

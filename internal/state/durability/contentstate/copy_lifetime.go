@@ -2,7 +2,9 @@ package contentstate
 
 import (
 	"bytes"
+	"cmp"
 	"math"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -41,11 +43,22 @@ type ReferenceReader struct {
 	state     *pb.SnapshotState
 	entries   pathCursor
 	summaries map[stageRange]rangeSummary
+	holds     *HoldFinder
+	// ranges are those of all versions of rangePath, by hash and then by stage. They are valid if hasRanges is set.
+	ranges    []versionRange
+	rangePath []byte
+	hasRanges bool
+}
+
+// versionRange is the range of an entry that needs the copy with hash.
+type versionRange struct {
+	hash   [keyspace.HashSize]byte
+	stages stageRange
 }
 
 // NewReferenceReader reads nothing. The caller must close the result.
 func NewReferenceReader(reader kv.Reader, collectionID uint64) *ReferenceReader {
-	return &ReferenceReader{reader: reader, collectionID: collectionID}
+	return &ReferenceReader{reader: reader, collectionID: collectionID, holds: NewHoldFinder(reader)}
 }
 
 // Close returns the error, if any, that ended an iteration.
@@ -85,7 +98,7 @@ func (r *ReferenceReader) GetLifetime(durableCopy *pb.DurableCopy) (CopyLifetime
 	if !IsKept(r.state, durableCopy) || durableCopy.IsPinned || endNanos == math.MaxInt64 {
 		return lifetime, nil
 	}
-	projectName, err := FindHold(r.reader, file.CollectionId, file.Path, file.Hash)
+	projectName, err := r.holds.FindHold(file)
 	// endNanos is 0 if the copy's snapshots are deleted, and it awaits the sweep.
 	switch endNanos = max(endNanos, durableCopy.ProtectedNs); {
 	case projectName != "":
@@ -150,25 +163,42 @@ func (r *ReferenceReader) loadState() error {
 
 // listRanges returns, in ascending order, the ranges of the committed entries that need a copy of file.
 func (r *ReferenceReader) listRanges(file *pb.FileVersion) (ranges []stageRange, _ error) {
-	if err := r.loadState(); err != nil {
+	if err := r.loadRanges(file.Path); err != nil {
 		return nil, err
 	}
-	err := r.entries.scanPath(file.Path, func(key, value []byte) error {
+	i, _ := slices.BinarySearchFunc(r.ranges, file.Hash, func(entry versionRange, hash []byte) int { return bytes.Compare(entry.hash[:], hash) })
+	for ; i < len(r.ranges) && bytes.Equal(r.ranges[i].hash[:], file.Hash); i++ {
+		ranges = append(ranges, r.ranges[i].stages)
+	}
+	return ranges, nil
+}
+
+// loadRanges reads the entries of path once for all its copies.
+func (r *ReferenceReader) loadRanges(path []byte) error {
+	if err := r.loadState(); err != nil || r.hasRanges && bytes.Equal(r.rangePath, path) {
+		return err
+	}
+	r.ranges, r.rangePath = r.ranges[:0], append(r.rangePath[:0], path...)
+	err := r.entries.scanPath(path, func(key, value []byte) error {
 		stageID := keyspace.DecodeFinalNumber(key)
 		if !isStageCommitted(r.state, stageID) {
 			return nil
 		}
-		if last := len(ranges) - 1; last >= 0 {
-			ranges[last].end = min(ranges[last].end, stageID)
+		if last := len(r.ranges) - 1; last >= 0 {
+			r.ranges[last].stages.end = min(r.ranges[last].stages.end, stageID)
 		}
-		recorded := &pb.FileVersion{Path: file.Path}
+		recorded := &pb.FileVersion{Path: path}
 		needsCopy, err := TreeEntry(value).Decode(recorded)
-		if needsCopy && bytes.Equal(recorded.Hash, file.Hash) {
-			ranges = append(ranges, stageRange{stageID, math.MaxUint64})
+		if needsCopy && err == nil {
+			r.ranges = append(r.ranges, versionRange{[keyspace.HashSize]byte(recorded.Hash), stageRange{stageID, math.MaxUint64}})
 		}
 		return err
 	})
-	return ranges, err
+	slices.SortFunc(r.ranges, func(a, b versionRange) int {
+		return cmp.Or(bytes.Compare(a.hash[:], b.hash[:]), cmp.Compare(a.stages.start, b.stages.start))
+	})
+	r.hasRanges = err == nil
+	return err
 }
 
 func (r *ReferenceReader) summarizeRange(stages stageRange) (rangeSummary, error) {

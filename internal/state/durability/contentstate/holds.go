@@ -26,31 +26,9 @@ func encodeHoldKey(projectID, collectionID uint64, path, hash []byte) []byte {
 	return keyspace.AppendVersion(keyspace.EncodeKey(keyspace.PrefixHold, projectID), collectionID, path, hash)
 }
 
-// FindHold returns the first result of ListHolders, or "".
+// FindHold is that of HoldFinder, for one version.
 func FindHold(reader kv.Reader, collectionID uint64, path, hash []byte) (projectName string, _ error) {
-	projectNames, err := ListHolders(reader, &pb.FileVersion{CollectionId: collectionID, Path: path, Hash: hash})
-	return cmp.Or(projectNames...), err
-}
-
-// ListHolders returns the projects that hold file, by ascending ID. It takes one point read, and at most two more for
-// each project with a hold in the collection.
-func ListHolders(reader kv.Reader, file *pb.FileVersion) (projectNames []string, _ error) {
-	projectIDs, err := listHoldingProjects(reader, file.CollectionId)
-	if err != nil {
-		return nil, err
-	}
-	for _, projectID := range projectIDs {
-		isHeld, err := HasHold(reader, projectID, file)
-		if isHeld {
-			var set *pb.HoldSet
-			set, err = GetHoldSet(reader, projectID)
-			projectNames = append(projectNames, set.GetProjectName())
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return projectNames, nil
+	return NewHoldFinder(reader).FindHold(&pb.FileVersion{CollectionId: collectionID, Path: path, Hash: hash})
 }
 
 func listHoldingProjects(reader kv.Reader, collectionID uint64) (projectIDs []uint64, _ error) {
@@ -97,14 +75,10 @@ func HasHold(reader kv.Reader, projectID uint64, file *pb.FileVersion) (bool, er
 
 // reportHold reports whether file is held, and adds the project to the result under fileIndex.
 func (t *Transaction) reportHold(fileIndex uint32, file *pb.FileVersion) (bool, error) {
-	if t.collectionWithoutHolds != 0 && file.CollectionId == t.collectionWithoutHolds {
-		return false, nil
+	if t.holds == nil {
+		t.holds = NewHoldFinder(t.Tx)
 	}
-	if projectIDs, err := listHoldingProjects(t.Tx, file.CollectionId); len(projectIDs) == 0 {
-		t.collectionWithoutHolds = file.CollectionId
-		return false, err
-	}
-	projectName, err := FindHold(t.Tx, file.CollectionId, file.Path, file.Hash)
+	projectName, err := t.holds.FindHold(file)
 	if projectName == "" {
 		return false, err
 	}
@@ -116,7 +90,7 @@ func (t *Transaction) reportHold(fileIndex uint32, file *pb.FileVersion) (bool, 
 }
 
 func (t *Transaction) ChangeHolds(command *pb.HoldCommand) error {
-	t.collectionWithoutHolds = 0
+	t.holds = nil
 	if command.GetConfirmComplete() != nil {
 		t.Header.AreHoldsIncomplete = false
 		return t.SetMessage(keyspace.EncodeKey(keyspace.PrefixHeader), t.Header)

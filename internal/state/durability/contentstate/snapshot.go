@@ -130,7 +130,7 @@ func (t *Transaction) ExecuteSnapshotCommand(command *pb.SnapshotCommand) error 
 	case *pb.SnapshotCommand_BeginSweep:
 		err = u.beginSweep()
 	case *pb.SnapshotCommand_SweepPaths:
-		err = u.sweepPaths(variant.SweepPaths.Paths)
+		err = u.sweepPaths(variant.SweepPaths)
 	case *pb.SnapshotCommand_SweepBlobs:
 		err = u.sweepBlobs(variant.SweepBlobs)
 	case *pb.SnapshotCommand_MarkProjectItems:

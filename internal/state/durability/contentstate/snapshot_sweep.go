@@ -100,6 +100,7 @@ type Sweeper struct {
 	PrunedFiles []*pb.FileVersion
 
 	reader   kv.Reader
+	holds    *HoldFinder
 	nowNanos int64
 	// stageIDs are those of the snapshots, in ascending order.
 	stageIDs []uint64
@@ -111,7 +112,7 @@ func NewSweeper(reader kv.Reader, collectionID uint64, nowNanos int64) (*Sweeper
 	if err != nil {
 		return nil, err
 	}
-	s := &Sweeper{reader: reader, nowNanos: nowNanos}
+	s := &Sweeper{reader: reader, holds: NewHoldFinder(reader), nowNanos: nowNanos}
 	for _, snapshot := range snapshots {
 		s.stageIDs = append(s.stageIDs, snapshot.StageId)
 	}
@@ -119,11 +120,27 @@ func NewSweeper(reader kv.Reader, collectionID uint64, nowNanos int64) (*Sweeper
 	return s, err
 }
 
+// GetReadWork is that of TreeReader, with the holds. Apply reads the same keys, and changes at most those.
+func (s *Sweeper) GetReadWork() int { return s.TreeReader.GetReadWork() + s.holds.readWork }
+
 // pathSweep is what a sweep changes at one path.
 type pathSweep struct {
 	deletedStageIDs []uint64
 	// unclaimedCopies name an aborted stage.
 	unclaimedCopies, releasedCopies []*pb.DurableCopy
+}
+
+func (s *pathSweep) countChanges() int {
+	return len(s.deletedStageIDs) + len(s.unclaimedCopies) + len(s.releasedCopies)
+}
+
+// truncateChanges keeps the first maxCount changes. No snapshot changes meanwhile, because a deletion goes after the
+// entries that it hides, and a copy after all entries.
+func (s *pathSweep) truncateChanges(maxCount int) {
+	s.deletedStageIDs = s.deletedStageIDs[:min(len(s.deletedStageIDs), maxCount)]
+	maxCount -= len(s.deletedStageIDs)
+	s.unclaimedCopies = s.unclaimedCopies[:min(len(s.unclaimedCopies), maxCount)]
+	s.releasedCopies = s.releasedCopies[:min(len(s.releasedCopies), maxCount-len(s.unclaimedCopies))]
 }
 
 // NeedsSweep reports whether a sweep changes anything at path.
@@ -134,7 +151,7 @@ func (s *Sweeper) NeedsSweep(path []byte) (bool, error) {
 			s.PrunedFiles = append(s.PrunedFiles, durableCopy.File)
 		}
 	}
-	return len(sweep.deletedStageIDs)+len(sweep.unclaimedCopies)+len(sweep.releasedCopies) > 0, err
+	return sweep.countChanges() > 0, err
 }
 
 func (s *Sweeper) planSweep(path []byte) (sweep pathSweep, err error) {
@@ -154,12 +171,13 @@ func (s *Sweeper) planSweep(path []byte) (sweep pathSweep, err error) {
 	if err != nil {
 		return sweep, err
 	}
+	slices.SortFunc(hashes, bytes.Compare)
 	for _, durableCopy := range copies {
 		if aborted := s.State.AbortedStageIds; slices.Contains(aborted, durableCopy.StageId) ||
 			slices.Contains(aborted, durableCopy.RetentionStageId) {
 			sweep.unclaimedCopies = append(sweep.unclaimedCopies, durableCopy)
 		}
-		isShown := slices.ContainsFunc(hashes, func(hash []byte) bool { return bytes.Equal(hash, durableCopy.File.Hash) })
+		_, isShown := slices.BinarySearchFunc(hashes, durableCopy.File.Hash, bytes.Compare)
 		if isShown || IsOutsideSnapshots(durableCopy) || durableCopy.HasProjectItem || durableCopy.DeleteAfterNs != 0 {
 			continue
 		}
@@ -222,8 +240,7 @@ func (s *Sweeper) isKeptWithoutEntry(durableCopy *pb.DurableCopy) (bool, error) 
 	if s.isKeptUntil(keepUntilNanos) {
 		return true, nil
 	}
-	file := durableCopy.File
-	projectName, err := FindHold(s.reader, file.CollectionId, file.Path, file.Hash)
+	projectName, err := s.holds.FindHold(durableCopy.File)
 	return projectName != "", err
 }
 
@@ -235,7 +252,8 @@ func (s *Sweeper) isKeptUntil(timeNanos int64) bool {
 	return timeNanos > s.nowNanos
 }
 
-func (u *collectionUpdate) sweepPaths(paths [][]byte) (err error) {
+func (u *collectionUpdate) sweepPaths(command *pb.SweepPathsCommand) (err error) {
+	paths := command.Paths
 	if len(paths) > MaxCopyBatchSize {
 		return errcode.New(errcode.Invalid, "a sweep names %d paths; the maximum is %d", len(paths), MaxCopyBatchSize)
 	}
@@ -249,8 +267,15 @@ func (u *collectionUpdate) sweepPaths(paths [][]byte) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, sweeper.Close()) }()
+	remainingWork := int(command.MaxWorkBytes)
 	for _, path := range paths {
 		sweep, err := sweeper.planSweep(path)
+		if command.MaxWorkBytes != 0 {
+			maxCount := (max(remainingWork, 0) + GetKeyWork(path) - 1) / GetKeyWork(path)
+			u.Result.Snapshot.IsSweepIncomplete = sweep.countChanges() > maxCount
+			sweep.truncateChanges(maxCount)
+			remainingWork -= sweep.countChanges() * GetKeyWork(path)
+		}
 		for _, stageID := range sweep.deletedStageIDs {
 			err = cmp.Or(err, u.DeleteKey(encodeEntryKey(u.collectionID, path, stageID)))
 		}
@@ -266,7 +291,7 @@ func (u *collectionUpdate) sweepPaths(paths [][]byte) (err error) {
 		for _, durableCopy := range sweep.releasedCopies {
 			err = cmp.Or(err, u.releaseSweptCopy(durableCopy))
 		}
-		if err != nil {
+		if err != nil || u.Result.Snapshot.IsSweepIncomplete {
 			return err
 		}
 	}

@@ -17,8 +17,8 @@ type Transaction struct {
 	collectionWithoutTombstones uint64
 	// collectionWithoutArchive is the same for archive records, of which an entry that deletes copies adds none.
 	collectionWithoutArchive uint64
-	// collectionWithoutHolds is the same for holds, which only ChangeHolds adds.
-	collectionWithoutHolds uint64
+	// holds is nil until its first use, and after ChangeHolds.
+	holds *HoldFinder
 }
 
 // BeginTransaction returns the transaction for the commands of entry.

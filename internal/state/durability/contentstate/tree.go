@@ -18,7 +18,16 @@ type pathCursor struct {
 	target                 []byte
 	prefixSize, suffixSize int
 	isPositioned, isValid  bool
+	// readWork is the sum of GetKeyWork for the keys that scanPath has visited.
+	readWork int
 }
+
+// keyOverheadBytes stands for the value of a key, and for the time to decode or write it.
+const keyOverheadBytes = 512
+
+// GetKeyWork returns the work of reading or changing one key with path, in bytes. Pages and batches are bounded by this
+// work, because one path can have any number of versions.
+func GetKeyWork(path []byte) int { return keyOverheadBytes + len(path) }
 
 func newPathCursor(reader kv.Reader, prefix byte, collectionID uint64, suffixSize int) (pathCursor, error) {
 	key := keyspace.EncodeKey(prefix, collectionID)
@@ -51,6 +60,7 @@ func (c *pathCursor) seekPath(target []byte) ([]byte, bool) {
 func (c *pathCursor) scanPath(path []byte, visit func(key, value []byte) error) error {
 	if actual, found := c.seekPath(path); found && bytes.Equal(actual, path) {
 		for c.target = append(c.target, 1); c.isBehind(); c.isValid = c.iterator.Next() {
+			c.readWork += GetKeyWork(path)
 			if err := visit(c.iterator.Key(), c.iterator.Value()); err != nil {
 				return err
 			}
@@ -91,6 +101,9 @@ func NewTreeReader(reader kv.Reader, collectionID uint64) (r *TreeReader, err er
 func (r *TreeReader) Close() error {
 	return errors.Join(r.entries.iterator.Close(), r.copies.iterator.Close())
 }
+
+// GetReadWork returns the sum of GetKeyWork for the entries and copies that r has read.
+func (r *TreeReader) GetReadWork() int { return r.entries.readWork + r.copies.readWork }
 
 // SeekPath returns the least path that is not less than target and has an entry of any stage or, if
 // includesCopies is set, a copy. It is valid until the next call of a method.

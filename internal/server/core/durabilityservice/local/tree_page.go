@@ -11,7 +11,7 @@ func ScanTreePage(
 	tree *contentstate.TreeReader, start []byte, includesCopies bool, visit func(path []byte) (isAccepted bool, _ error),
 ) (next []byte, isDone bool, _ error) {
 	var path []byte
-	for range MaxPagePathCount {
+	for count, maxWork := 0, tree.GetReadWork()+maxPageWorkBytes; count < MaxPagePathCount && tree.GetReadWork() < maxWork; count++ {
 		found, hasPath := tree.SeekPath(start, includesCopies)
 		if !hasPath {
 			return nil, true, nil
@@ -27,3 +27,6 @@ func ScanTreePage(
 
 // MaxPagePathCount bounds the time for which a scan of a tree holds its iterators.
 const MaxPagePathCount = 1 << 16
+
+// maxPageWorkBytes does the same for paths with many versions, and bounds the memory of a page. See contentstate.GetKeyWork.
+const maxPageWorkBytes = 32 << 20

@@ -101,22 +101,25 @@ func (c *effectCounter) countPaths(ctx context.Context, paths []prunedPath) (err
 		return err
 	}
 	defer func() { err = errors.Join(err, entries.Close()) }()
+	holds := contentstate.NewHoldFinder(c.replica.GetReader(raftgroup.Durability))
 	for _, path := range paths {
-		if err := c.countPath(path, projectsByFile, entries); err != nil {
+		if err := c.countPath(path, projectsByFile, entries, holds); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *effectCounter) countPath(path prunedPath, projectsByFile map[*pb.FileVersion][]string, entries *index.EntryCursor) error {
+func (c *effectCounter) countPath(
+	path prunedPath, projectsByFile map[*pb.FileVersion][]string, entries *index.EntryCursor, holds *contentstate.HoldFinder,
+) error {
 	currentHash, err := entries.FindHash(path.copies[0].File.Path)
 	if err != nil {
 		return err
 	}
 	isKept, lastSnapshotID := path.hasKeptCopy, uint64(0)
 	for _, pruned := range path.copies {
-		projectNames, err := contentstate.ListHolders(c.replica.GetReader(raftgroup.Durability), pruned.File)
+		projectNames, err := holds.ListHolders(pruned.File)
 		if err != nil {
 			return err
 		}

@@ -90,6 +90,7 @@ func (s *Service) predictRefusal(files []*pb.FileVersion, endsArchive bool) (boo
 	if err != nil {
 		return false, err
 	}
+	holds := contentstate.NewHoldFinder(reader)
 	for _, file := range files {
 		durableCopy, err := contentstate.GetCopy(reader, file.CollectionId, file.Path, file.Hash)
 		if err != nil || durableCopy == nil || durableCopy.DeleteAfterNs != 0 {
@@ -98,7 +99,7 @@ func (s *Service) predictRefusal(files []*pb.FileVersion, endsArchive bool) (boo
 		if contentstate.GetRetainUntil(state, durableCopy) > time.Now().UnixNano() || durableCopy.IsArchived && !endsArchive {
 			continue
 		}
-		project, err := contentstate.FindHold(reader, file.CollectionId, file.Path, file.Hash)
+		project, err := holds.FindHold(file)
 		if err != nil || project == "" {
 			return false, err
 		}

@@ -19,6 +19,10 @@ import (
 // maxBatchPathBytes bounds the log entry of one batch of a sweep, a release or a deletion.
 const maxBatchPathBytes = 1 << 20
 
+// maxSweepWorkBytes bounds what one entry of a sweep reads before its last path, and what it changes. See
+// contentstate.GetKeyWork.
+const maxSweepWorkBytes = 2 << 20
+
 // maxSweepDeferral bounds the wait for the sweep of the paths that keepPinnedCopies has left out.
 const maxSweepDeferral = 24 * time.Hour
 
@@ -92,8 +96,13 @@ func (s *Service) sweepCollection(ctx context.Context, collectionID uint64) erro
 		if err == nil {
 			err = s.keepPinnedCopies(ctx, prunedFiles, batch, finish)
 		}
-		if err == nil && len(batch.Paths) > 0 {
-			_, _, err = apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_SweepPaths{SweepPaths: batch}})
+		if s.replica.GetVersion(raftgroup.Durability) < version.V5 {
+			batch.MaxWorkBytes = 0
+		}
+		for isIncomplete := len(batch.Paths) > 0; isIncomplete && err == nil; {
+			var result *pb.SnapshotResult
+			result, _, err = apply(&pb.SnapshotCommand{Command: &pb.SnapshotCommand_SweepPaths{SweepPaths: batch}})
+			isIncomplete = result.GetIsSweepIncomplete()
 		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
@@ -154,14 +163,18 @@ func (s *Service) runSweeper(collectionID uint64, finish *pb.FinishSweepCommand,
 
 // planSweepPage fills batch with paths from start on.
 func planSweepPage(sweeper *contentstate.Sweeper, start []byte, batch *pb.SweepPathsCommand) ([]byte, bool, error) {
-	pathBytes := 0
+	pathBytes, workBytes := 0, 0
 	return local.ScanTreePage(sweeper.TreeReader, start, true, func(path []byte) (bool, error) {
-		if isBatchFull(len(batch.Paths), pathBytes) {
+		if isBatchFull(len(batch.Paths), pathBytes) || workBytes >= maxSweepWorkBytes {
 			return false, nil
 		}
+		previousWork := sweeper.GetReadWork()
 		needsSweep, err := sweeper.NeedsSweep(path)
 		if needsSweep {
 			batch.Paths, pathBytes = append(batch.Paths, bytes.Clone(path)), pathBytes+len(path)
+			if workBytes += sweeper.GetReadWork() - previousWork; workBytes > maxSweepWorkBytes {
+				batch.MaxWorkBytes = maxSweepWorkBytes
+			}
 		}
 		return true, err
 	})
