@@ -152,10 +152,17 @@ func GetUnverifiedCertificate(ctx context.Context) (*identity.Certificate, error
 }
 
 // establishedCredentials passes the other end of an established connection to gRPC.
-type establishedCredentials struct{}
+type establishedCredentials struct {
+	// transit, if set, bounds the incomplete requests of a server's callers.
+	transit *transitBudget
+}
 
-func (establishedCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return &acknowledgingConnection{Conn: connection}, connection.(*secureConnection).caller, nil
+func (c establishedCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	client, acknowledging := connection.(*secureConnection).caller, &acknowledgingConnection{Conn: connection}
+	if c.transit == nil {
+		return acknowledging, client, nil
+	}
+	return newTransitConnection(acknowledging, c.transit, client.owner), client, nil
 }
 
 func (c establishedCredentials) ClientHandshake(_ context.Context, _ string, connection net.Conn) (net.Conn, credentials.AuthInfo, error) {

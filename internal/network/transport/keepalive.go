@@ -29,8 +29,12 @@ type acknowledgingConnection struct {
 
 	writeMutex sync.Mutex
 	// header[:headerSize] is the incomplete header, and remainingSize the unwritten payload, of the current frame.
-	header                    [frameHeaderSize]byte
+	header                    frameHeader
 	headerSize, remainingSize int
+	// insertedFrames wait for the end of the current frame.
+	insertedFrames []byte
+	// observeFrame, if set, is told of each frame that gRPC writes.
+	observeFrame func(*frameHeader)
 }
 
 func (c *acknowledgingConnection) Read(buffer []byte) (int, error) {
@@ -53,11 +57,30 @@ func (c *acknowledgingConnection) Write(data []byte) (int, error) {
 		c.remainingSize -= payloadSize
 		c.headerSize += copiedSize
 		if c.headerSize == frameHeaderSize {
-			c.headerSize, c.remainingSize = 0, int(c.header[0])<<16|int(c.header[1])<<8|int(c.header[2])
+			c.headerSize, c.remainingSize = 0, c.header.getPayloadSize()
+			if c.observeFrame != nil {
+				c.observeFrame(&c.header)
+			}
 		}
 		rest = rest[payloadSize+copiedSize:]
 	}
+	defer c.flushInsertedFrames()
 	return c.Conn.Write(data)
+}
+
+// insertFrame writes frame between two of gRPC's.
+func (c *acknowledgingConnection) insertFrame(frame []byte) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.insertedFrames = append(c.insertedFrames, frame...)
+	c.flushInsertedFrames()
+}
+
+func (c *acknowledgingConnection) flushInsertedFrames() {
+	if len(c.insertedFrames) > 0 && c.headerSize == 0 && c.remainingSize == 0 {
+		_, _ = c.Conn.Write(c.insertedFrames) // After an error, TLS fails gRPC's next write too.
+		c.insertedFrames = nil
+	}
 }
 
 func (c *acknowledgingConnection) acknowledgeRead() {

@@ -91,8 +91,12 @@ func NewServer(credentials *identity.Credentials, trust *identity.Trust, logger 
 func (s *Server) newRPCServer(limits rpcLimits) *grpc.Server {
 	// A stream lasts as long as its reader needs, so streams have their own budget, and never wait.
 	unaryBudget, streamBudget := newRequestBudget(maxRunningUnaryBytes), newRequestBudget(maxHeldBytes)
+	var established establishedCredentials
+	if limits == allRPCLimits[clientLimits] {
+		established.transit = &transitBudget{}
+	}
 	options := []grpc.ServerOption{
-		grpc.Creds(establishedCredentials{}),
+		grpc.Creds(established),
 		grpc.StaticStreamWindowSize(int32(limits.windowSize)),
 		grpc.StaticConnWindowSize(connectionWindowSize),
 		grpc.MaxRecvMsgSize(limits.maxMessageSize),

@@ -11,8 +11,12 @@ further ones wait. Above 64 MiB of one user or 256 MiB of all, a call fails as u
 Streams have the same two limits separately and never wait, because a slow reader would block other calls. Agents and
 nodes are exempt, because a user's call may wait for theirs.
 
-**Limit.** gRPC receives a whole request before the budget sees it, so requests in transit are bounded only by the
-number of calls and the request size.
+gRPC receives a whole request before that budget sees it, and has no hook at the length prefix. So the connection beneath
+it follows the HTTP/2 frames, and charges each message above 256 KiB at its prefix. Beyond 128 MiB of one user or agent it
+resets that stream, and the client retries. Waiting instead would deadlock the interleaved messages of one connection.
 
-**Tests.** `TestLargeRequestsOfAUserRunWaitOrAreRefused`,
+**Limit.** An agent's complete requests are bounded only by the number of calls and the request size. So are the messages
+that wait in the window of a stream whose handler does not read.
+
+**Tests.** `TestRequestsInTransitAreChargedAtTheirLengthPrefix`, `TestLargeRequestsOfAUserRunWaitOrAreRefused`,
 `test/reproductions/hang/concurrent_calls_exhaust_core_memory.py`.
