@@ -32,7 +32,7 @@ func (c *Client) PrepareCommands(ctx context.Context) (CommandSource, error) {
 
 // NewCommand returns a new command ID with the source's read indexes, for RunPreparedCommand.
 func (s CommandSource) NewCommand() []byte {
-	encoded, _ := proto.Marshal(&pb.CommandHeader{Id: commandorder.NewID(), ReadIndexes: s.readIndexes}) // No field can be invalid.
+	encoded, _ := proto.Marshal(&pb.CommandHeader{Id: commandorder.NewID(), ReadIndexes: s.readIndexes, IsPrepared: true}) // No field can be invalid.
 	return encoded
 }
 
@@ -47,7 +47,9 @@ func RunPreparedCommand(ctx context.Context, command []byte, run func(context.Co
 }
 
 func runWithHeader(ctx context.Context, header *pb.CommandHeader, run func(context.Context) error) error {
-	ctx = commandorder.ReceiveCommand(ctx, header)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	ctx = commandorder.ReceiveFinalCommand(ctx, header, cancel)
 	err := run(ctx)
 	if err != nil && commandorder.GetCommand(ctx).GetRejection() != nil {
 		return errcode.New(errcode.Conflict, "%w", ErrOutdatedCommand)

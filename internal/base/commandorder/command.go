@@ -52,6 +52,12 @@ func ReceiveCommand(ctx context.Context, header *pb.CommandHeader) context.Conte
 	return context.WithValue(ctx, contextKey{}, &Command{IsReceived: true, header: header})
 }
 
+// ReceiveFinalCommand is ReceiveCommand for a command that gets no later read indexes. A stale call passes its error to
+// endCommand, because each repetition would be stale too.
+func ReceiveFinalCommand(ctx context.Context, header *pb.CommandHeader, endCommand func(error)) context.Context {
+	return context.WithValue(ctx, contextKey{}, &Command{IsReceived: true, header: header, observeRejection: endCommand})
+}
+
 // GetCommand returns nil if ctx has no command.
 func GetCommand(ctx context.Context) *Command {
 	command, _ := ctx.Value(contextKey{}).(*Command)

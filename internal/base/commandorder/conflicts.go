@@ -19,6 +19,8 @@ type Call struct {
 	AgentCollection *pb.Collection
 	// CollectionID is that of the collection which the request names in its field "collection".
 	CollectionID uint64
+	// IsPrepared is that of pb.CommandHeader.
+	IsPrepared bool
 	// HasProposed states that this attempt of the call has had a proposal accepted.
 	HasProposed bool
 	// LinkedCollections is the result of Command.ListLinkedCollections.
@@ -116,9 +118,10 @@ func getUnpublishKeys(_ Call, request *pb.ChangeNameRequest) Keys {
 func getTransferKeys(_ Call, request *pb.ChangeNameRequest) Keys {
 	keys := makeExclusiveKeys("owner", request.Name)
 	keys.Checked = slices.Concat(keys.Checked, hashObject("grant", request.Name, request.NewOwner),
-		hashObject("owner's release", request.Name))
-	keys.MarkedInDurability = keys.Marked
-	return addNameChecks(keys, request.Name)
+		hashObject("owner's release", request.Name), hashObject("publish", request.Name))
+	keys.MarkedInDurability, keys.MarkedByAttempt = keys.Marked, hashObject("grantees", request.Name)
+	keys.CheckedAbsences = hashObject("dependent", request.Name) // A transfer ends the guests of the former owner.
+	return addNameChecks(addGroupAccessChecks(keys, request.Name, request.NewOwner), request.Name)
 }
 
 func getGrantKeys(_ Call, request *pb.ProjectRequest) Keys {
@@ -158,10 +161,15 @@ func getAdditionKeys(call Call, request *pb.ProjectRequest) Keys {
 	for _, collection := range call.LinkedCollections {
 		selected.paths = append(selected.paths, []byte(collection))
 	}
-	return Keys{
+	keys := Keys{
 		Marked: selected.listMarkedKeys("add"), CheckedAbsences: listCollectionAbsences(request),
 		Checked: append(getProjectSubtrees(request).listCheckedKeys("update"), listOptionKeys(selected.paths)...),
 	}
+	// A prepared command stages its items when it runs, so no later addition outdates that stage.
+	if call.IsPrepared {
+		keys.Checked = slices.Concat(keys.Checked, getProjectSubtrees(request).listCheckedKeys("add"), hashObject("grantees", request.Project))
+	}
+	return keys
 }
 
 // getItemUpdateKeys marks the compared paths, because an update without differences outdates no stage.
@@ -170,32 +178,40 @@ func getItemUpdateKeys(call Call, request *pb.ProjectRequest) Keys {
 		return Keys{}
 	}
 	whole, updated := subtrees{request.Project, [][]byte{nil}}, subtrees{request.Project, call.UpdatedPaths}
-	return Keys{
+	keys := Keys{
 		Marked: whole.listMarkedKeys("add"), MarkedByAttempt: updated.listMarkedKeys("update"),
 		Checked: append(updated.listCheckedKeys("update"), listOptionKeys(updated.paths)...),
 	}
+	if call.IsPrepared {
+		keys.Checked = append(keys.Checked, hashObject("grantees", request.Project)...)
+	}
+	if request.JobId != 0 {
+		keys.Checked = append(keys.Checked, listScheduleKeys(request.JobCollectionId)...)
+	}
+	return keys
 }
 
 func getRemovalKeys(_ Call, request *pb.ProjectRequest) Keys {
 	additionKeys := getProjectSubtrees(request).listCheckedKeys("add")
-	return Keys{
+	return addNameChecks(Keys{
 		Checked:        append(additionKeys, hashObject("tag", request.Project)...),
 		MarkedAbsences: listCollectionAbsences(request),
-	}
+	}, getUntaggedName(request.Project))
 }
 
 // getTagKeys also marks the untagged name, because a removal from that withdraws from every tag.
 func getTagKeys(_ Call, request *pb.HoldProjectRequest) Keys {
 	name := names.JoinTaggedName(request.Project, request.Tag)
 	marked := slices.Concat(hashObject("tag", name), hashObject("tag", request.Project))
-	return Keys{Marked: marked, Opposed: hashObject("delete tag", name), CheckedAbsences: hashAbsence("tag", name)}
+	return addNameChecks(Keys{Marked: marked, Opposed: hashObject("delete tag", name), CheckedAbsences: hashAbsence("tag", name)}, request.Project)
 }
 
 func getTagDeletionKeys(_ Call, request *pb.TagRequest) Keys {
 	name := names.JoinTaggedName(request.Project, request.Tag)
-	return Keys{
+	return addNameChecks(Keys{
 		Marked: hashObject("delete tag", name), Checked: hashObject("tag", name), MarkedAbsences: hashAbsence("tag", name),
-	}
+		CheckedAbsences: hashObject("dependent", name),
+	}, request.Project)
 }
 
 func getProtectKeys(selected subtrees) Keys {

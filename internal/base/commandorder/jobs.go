@@ -11,16 +11,13 @@ import (
 // Each attempt of a job is a command that begins with a log entry, which checks that the job is active. Every cancellation
 // in the collection makes the attempt's later calls stale. The agent then begins another attempt, if the job still is.
 
-// BeginJobAttempt returns a context whose calls belong to attempt. A stale call passes its error to endAttempt, because each
-// repetition would be stale too.
+// BeginJobAttempt returns a context whose calls belong to attempt. A stale call passes its error to endAttempt.
 func BeginJobAttempt(ctx context.Context, attempt *pb.JobAttempt, endAttempt func(error)) context.Context {
 	collectionID := attempt.Job.Options.CollectionId
-	ctx = ReceiveCommand(ctx, &pb.CommandHeader{
+	return ReceiveFinalCommand(ctx, &pb.CommandHeader{
 		Id: fmt.Appendf(nil, "job/%d/%d", collectionID, attempt.LogIndex), ReadIndexes: map[uint32]uint64{durability: attempt.LogIndex},
 		Authority: &pb.ProtectAuthority{JobCollectionId: collectionID, JobId: attempt.Job.Id, AttemptIndex: attempt.LogIndex},
-	})
-	GetCommand(ctx).observeRejection = endAttempt
-	return ctx
+	}, endAttempt)
 }
 
 // SetManager returns a context whose calls a core refuses once manager has lost that role on their collection.
@@ -62,8 +59,14 @@ func getJobCreationKeys(_ Call, request *pb.JobOptions) Keys {
 	}
 	protectKeys := getProtectKeys(subtrees{request.CollectionId, [][]byte{request.Path}})
 	keys.Marked, keys.Opposed = slices.Concat(keys.Marked, protectKeys.Marked), protectKeys.Opposed
+	if request.IntervalNs != 0 {
+		keys.MarkedFinallyInAccess = listScheduleKeys(request.CollectionId) // It may replace a schedule.
+	}
 	return keys
 }
+
+// listScheduleKeys returns the keys that access has marked once a schedule of the collection may have ended.
+func listScheduleKeys(collectionID uint64) []uint64 { return hashObject("schedules", collectionID) }
 
 func getJobCancellationKeys(_ Call, request *pb.CancelJobRequest) Keys {
 	keys := Keys{}
@@ -71,5 +74,6 @@ func getJobCancellationKeys(_ Call, request *pb.CancelJobRequest) Keys {
 		keys = makeExclusiveKeys("jobs of path", request.JobCollectionId, request.SchedulePath)
 	}
 	keys.Marked = slices.Concat(keys.Marked, hashObject("jobs", request.JobCollectionId), hashObject("job", request.JobId))
+	keys.MarkedFinallyInAccess = listScheduleKeys(request.JobCollectionId)
 	return keys
 }

@@ -34,6 +34,8 @@ type Keys struct {
 	// MarkedInAccess and CheckedInAccess are committed there before the first proposal of a call of durability, so
 	// that a late transfer cannot apply between its authorization and that proposal.
 	MarkedInAccess, CheckedInAccess []uint64
+	// MarkedFinallyInAccess are marked there after a call of durability has ended a job, whose update may be in transit.
+	MarkedFinallyInAccess []uint64
 }
 
 // IsEmpty reports whether the call conflicts with no other.

@@ -61,7 +61,7 @@ var rules = map[string]*Rule{
 	pb.Catalog_UnpublishCollection_FullMethodName:         newRule(access, 0, getUnpublishKeys),
 	pb.Catalog_TransferName_FullMethodName:                newRule(access, 0, getTransferKeys),
 	pb.Catalog_AddGrant_FullMethodName:                    newRule(access, 0, getGrantAdditionKeys),
-	pb.Catalog_RevokeGrant_FullMethodName:                 newRule(access, Forwardable|EndsAccess, getGrantKeys),
+	pb.Catalog_RevokeGrant_FullMethodName:                 newRule(access, Forwardable|EndsAccess, getGrantRevocationKeys),
 	pb.Catalog_AddItems_FullMethodName:                    newRule(access, Forwardable, getAdditionKeys),
 	pb.Catalog_StreamAddItems_FullMethodName:              newRule(access, Forwardable, getAdditionKeys),
 	pb.Catalog_UpdateItems_FullMethodName:                 newRule(access, 0, getItemUpdateKeys),

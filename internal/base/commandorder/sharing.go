@@ -31,11 +31,46 @@ func addDependentMarks(keys Keys, objectNames ...string) Keys {
 }
 
 func getGrantAdditionKeys(call Call, request *pb.ProjectRequest) Keys {
-	keys := addDependentMarks(getGrantKeys(call, request), request.Project)
-	if grantee := request.Grant.GetUser(); names.IsGroup(grantee) {
-		return addDependentMarks(keys, grantee)
+	keys, grantee := addDependentMarks(getGrantKeys(call, request), request.Project), request.Grant.GetUser()
+	keys.MarkedByAttempt = append(keys.MarkedByAttempt, hashObject("grantees", request.Project)...)
+	if request.RemovesSnapshots || !request.KeepsRole && request.Grant.GetRole() != pb.GrantRole_GRANT_ROLE_MANAGER {
+		keys = addRestrictionMarks(keys, request.Project, grantee)
+	}
+	if names.IsGroup(grantee) {
+		keys = addDependentMarks(keys, grantee)
+	}
+	return addGroupAccessChecks(keys, request.Project, grantee)
+}
+
+func getGrantRevocationKeys(call Call, request *pb.ProjectRequest) Keys {
+	return addRestrictionMarks(getGrantKeys(call, request), request.Project, request.Grant.GetUser())
+}
+
+// addRestrictionMarks is for a call whose success states that no group gives grantee more access to name than the call leaves.
+func addRestrictionMarks(keys Keys, name, grantee string) Keys {
+	if !names.IsGroup(name) && !names.IsGroup(grantee) && !names.IsGuest(grantee) {
+		keys.MarkedByAttempt = slices.Concat(keys.MarkedByAttempt, hashObject("restricted name", name), hashObject("restricted user", grantee))
 	}
 	return keys
+}
+
+// addGroupAccessChecks keeps a late call that gives grantee a role on name from undoing a restriction through a group.
+// The other half of that path may be late too, so neither check depends on the current members or grants.
+func addGroupAccessChecks(keys Keys, name, grantee string) Keys {
+	if names.IsGroup(grantee) {
+		keys.Checked = slices.Concat(keys.Checked, hashObject("restricted name", name))
+	}
+	if names.IsGroup(name) {
+		// Any user can revoke grantee from a project of their own.
+		keys.CheckedAbsences = slices.Concat(keys.CheckedAbsences, hashObject("restricted user", grantee))
+	}
+	return keys
+}
+
+// getUntaggedName leaves the validation to the handler.
+func getUntaggedName(taggedName string) string {
+	name, _, _ := names.ParseTaggedName(taggedName)
+	return name
 }
 
 func getProjectCreationKeys(_ Call, request *pb.ProjectRequest) Keys {
@@ -58,7 +93,7 @@ func getDescriptionKeys(_ Call, request *pb.DescribeProjectRequest) Keys {
 func getGuestKeys(call Call, request *pb.CreateGuestRequest) Keys {
 	keys := makeExclusiveKeys("guest", request.SecretHash)
 	keys.Checked = slices.Concat(keys.Checked, hashObject("user", call.CallerSite, call.CallerName))
-	return addDependentMarks(keys, request.Project)
+	return addDependentMarks(keys, request.Project, getUntaggedName(request.Project))
 }
 
 func getGuestPolicyKeys(call Call, request *pb.SetGuestPolicyRequest) Keys {

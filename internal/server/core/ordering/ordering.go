@@ -63,8 +63,8 @@ type attempt struct {
 	command     *commandorder.Command
 	getRequest  func() any
 	hasProposed atomic.Bool
-	// durabilityKeys is Keys.MarkedInDurability, or nil if that is empty.
-	durabilityKeys atomic.Pointer[[]uint64]
+	// durabilityKeys is Keys.MarkedInDurability and accessKeys is Keys.MarkedFinallyInAccess, or nil if that is empty.
+	durabilityKeys, accessKeys atomic.Pointer[[]uint64]
 }
 
 // orderCall implements transport.CallOrderer.
@@ -95,18 +95,21 @@ func (a *attempt) commitMarks(ctx context.Context) (err error) {
 	if err := cmp.Or(a.command.GetRejection(), err); err != nil {
 		return err
 	}
-	return a.markInDurability(ctx)
+	return cmp.Or(a.markInDurability(ctx), a.markKeys(ctx, raftgroup.Access, a.accessKeys.Load()))
 }
 
 func (a *attempt) markInDurability(ctx context.Context) error {
-	keys := a.durabilityKeys.Load()
-	if keys == nil || a.replica.GetVersion(raftgroup.Durability) < version.V3 {
+	return a.markKeys(ctx, raftgroup.Durability, a.durabilityKeys.Load())
+}
+
+func (a *attempt) markKeys(ctx context.Context, group raftgroup.ID, keys *[]uint64) error {
+	if keys == nil || a.replica.GetVersion(group) < version.V3 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, markTimeout)
 	defer cancel()
 	order := &pb.CommandOrder{CallId: commandorder.NewID(), MarkedKeys: *keys}
-	_, err := a.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Durability, Order: order})
+	_, err := a.replica.Propose(ctx, consensus.Proposal{Group: group, Order: order})
 	return err
 }
 
@@ -227,6 +230,9 @@ func (a *attempt) addOrder(ctx context.Context, keys commandorder.Keys, proposal
 	if len(keys.MarkedInDurability) > 0 {
 		a.durabilityKeys.Store(&keys.MarkedInDurability)
 	}
+	if len(keys.MarkedFinallyInAccess) > 0 {
+		a.accessKeys.Store(&keys.MarkedFinallyInAccess)
+	}
 	header, identifyingKeys := a.command.GetHeader(), keys.Marked
 	if len(identifyingKeys) == 0 {
 		identifyingKeys = keys.Checked
@@ -258,7 +264,7 @@ func (a *attempt) getKeys(ctx context.Context) (commandorder.Keys, error) {
 		return commandorder.Keys{}, err
 	}
 	call, request := commandorder.Call{
-		CallerSite: caller.Site, CallerName: caller.Name, HasProposed: a.hasProposed.Load(),
+		CallerSite: caller.Site, CallerName: caller.Name, HasProposed: a.hasProposed.Load(), IsPrepared: a.command.GetHeader().GetIsPrepared(),
 		LinkedCollections: a.command.ListLinkedCollections(), UpdatedPaths: a.command.GetUpdatedPaths(),
 		CommandID: a.command.GetHeader().GetId(), JobCollectionID: a.command.GetHeader().GetAuthority().GetJobCollectionId(),
 	}, a.getRequest()
