@@ -63,6 +63,10 @@ func findFence(access kv.Reader, job *pb.Job, collection *pb.Collection, logInde
 		return "", err
 	}
 	creator := principal.FromSubject(job.Creator)
+	authorityIndex, err := membership.GetAuthorityIndex(access, creator.Site)
+	if err != nil {
+		return "", err
+	}
 	isRevoked := errcode.IsRefusal(principal.VerifyCredentials(registry, membership.FindSite(registry, creator.Site), creator))
 	switch {
 	case raftgroup.IsLaterHistory(logIndex, job.Id):
@@ -75,6 +79,8 @@ func findFence(access kv.Reader, job *pb.Job, collection *pb.Collection, logInde
 		return "its collection was moved", nil
 	case isRevoked:
 		return "the credentials with which it was created were revoked", nil
+	case authorityIndex > job.AccessIndex:
+		return "the authority of its creator's site was replaced", nil
 	case job.End == pb.JobEnd_JOB_END_FENCED:
 		return "its authority has ended", nil
 	case !job.IsByManager:
@@ -191,5 +197,15 @@ func findUpdatingSchedule(ctx context.Context, replica *consensus.Node, request 
 	if err != nil || !IsActive(status) || job.CurrentRun == nil || job.Options.UpdatedProject == "" || job.Options.UpdatedProject != request.Project {
 		return nil, nil, err
 	}
-	return status, collection, nil
+	return status, collection, requireProjectRole(replica.GetReader(raftgroup.Access), job)
+}
+
+// requireProjectRole ends only the updates of job, so that its collection is still saved. They never resume.
+func requireProjectRole(access kv.Reader, job *pb.Job) error {
+	granted, err := sharing.GetAccess(access, jobstate.GetCreator(job), job.Options.UpdatedProject)
+	if err == nil && !granted.HasManagedProjectSince(job.AccessIndex) {
+		return errcode.New(errcode.Denied, "job %d no longer updates project %q, because that was deleted or %s lost the role of its manager: "+
+			"start the schedule again", job.Id, job.Options.UpdatedProject, granted.User)
+	}
+	return err
 }

@@ -175,7 +175,7 @@ func (t *transaction) replaceAuthority(site *pb.Site, change Change) error {
 	site.Revocations = slices.DeleteFunc(site.Revocations, func(revocation *pb.CredentialRevocation) bool {
 		return principal.Role(revocation.Role).IsSiteNode()
 	})
-	err := t.voidApprovals(site)
+	err := errors.Join(t.voidApprovals(site), t.saveAuthorityIndex(site.Name))
 	_, saveError := t.saveRegistry()
 	return errors.Join(err, saveError,
 		t.deletePrefix(change.getKeyPrefix()), t.deletePrefix(getMemberKey(userTokenPrefix, site.Name, "")))

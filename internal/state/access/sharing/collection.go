@@ -73,6 +73,9 @@ func (m *mutation) registerCollection(options *pb.CollectionOptions) (*pb.Sharin
 	if proto.Equal(collection, previous) {
 		return &pb.SharingResult{Collection: collection}, nil
 	}
+	if err := m.fenceNewDirectory(previous, collection); err != nil {
+		return nil, err
+	}
 	if access == nil {
 		if err := m.claimName(); err != nil {
 			return nil, err
@@ -84,6 +87,15 @@ func (m *mutation) registerCollection(options *pb.CollectionOptions) (*pb.Sharin
 	result, err := m.saveCollection(collection, &pb.AuditRecord{Action: "publish"})
 	result.Created = access == nil || previous.Unpublished
 	return result, err
+}
+
+// fenceNewDirectory keeps a grant that was requested for the directory of previous from covering another.
+func (m *mutation) fenceNewDirectory(previous, collection *pb.Collection) error {
+	isSame := previous.PublisherId == collection.PublisherId && bytes.Equal(previous.Root, collection.Root)
+	if m.entry.Version < version.V5 || isSame || len(previous.Root) == 0 {
+		return nil
+	}
+	return m.setFence(&Access{Collection: collection}, everyUser)
 }
 
 // requireNoGrant keeps the grants of an unpublished collection, which only version.V4 has, from covering another root.

@@ -47,6 +47,9 @@ func (m *mutation) moveCollection(publisher *pb.Publisher, options *pb.Collectio
 			return nil, err
 		}
 	}
+	if err := m.fenceNewDirectory(previous, collection); err != nil {
+		return nil, err
+	}
 	if err := m.tx.Delete(makeKey(tablePublisher, previous.PublisherId, collection.Id)); err != nil {
 		return nil, err
 	}

@@ -27,6 +27,9 @@ func (m *mutation) checkTagName(project *pb.Project, tag *pb.Tag) error {
 	if m.entry.Version < version.V4 {
 		return nil
 	}
+	if err := m.checkNoWithdrawalIsUndone(project, tag.Name); err != nil {
+		return err
+	}
 	deletedHash, isReserved, err := m.tx.Get(makeDeletedTagKey(project.Id, tag.Name))
 	if isReserved && !bytes.Equal(deletedHash, tag.ManifestHash) {
 		return errcode.New(errcode.Conflict, "the deleted tag %q of project %q had manifest hash %x, the current version "+
@@ -50,4 +53,28 @@ func (m *mutation) checkTagName(project *pb.Project, tag *pb.Tag) error {
 			"moves: choose another name", tag.Name, project.Name)
 	}
 	return err
+}
+
+// checkNoWithdrawalIsUndone returns errcode.Conflict if a deleted tag with name had a withdrawal that a new one would lack.
+func (m *mutation) checkNoWithdrawalIsUndone(project *pb.Project, name string) error {
+	if m.entry.Version < version.V5 || project.HoldVersion == 0 {
+		return nil
+	}
+	var tagID uint64
+	return ScanHistory(m.tx, project.Id, func(record *pb.AuditRecord) error {
+		if record.Tag == name && record.Action == "tag" {
+			tagID = record.ProjectVersion
+		}
+		if record.Tag != name || record.Action != "delete-tag" {
+			return nil
+		}
+		lifetime := View{ProjectID: project.Id, ItemVersion: tagID, TagID: tagID, HoldVersion: record.ProjectVersion}
+		return lifetime.scanWithdrawals(m.tx, func(atVersion uint64, withdrawal *pb.ProjectWithdrawal) error {
+			if withdrawal.TagId == 0 && atVersion > project.ItemVersion {
+				return nil // It applies to the new tag too.
+			}
+			return errcode.New(errcode.Conflict, "files were withdrawn from the deleted tag %q of project %q in version %d, "+
+				"and nothing returns them to it: choose another name", name, project.Name, atVersion)
+		})
+	})
 }

@@ -2,7 +2,6 @@ package sharing
 
 import (
 	"cmp"
-	"encoding/binary"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -12,9 +11,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
-
-// maxExpiryBatchCount bounds the grants that one command expires.
-const maxExpiryBatchCount = 1024
 
 // getGrant returns nil if user has no grant.
 func getGrant(reader kv.Reader, id uint64, user string) (*pb.Grant, error) {
@@ -79,7 +75,7 @@ func (m *mutation) addGrant(grant *pb.Grant) (*pb.SharingResult, error) {
 	if err := m.checkGrant(access, grant, previous); err != nil {
 		return nil, err
 	}
-	if grant.StartIndex = 0; access.Project == nil {
+	if grant.StartIndex = 0; access.Project == nil || m.entry.Version >= version.V5 {
 		grant.StartIndex = m.entry.Index
 		if previous != nil && (access.Group != nil || isManagerGrant(previous) == isManagerGrant(grant)) {
 			grant.StartIndex = previous.StartIndex
@@ -271,45 +267,4 @@ func (m *mutation) deleteVoidGrants(access *Access) error {
 		return !isValid, err
 	})
 	return err
-}
-
-// scanExpiredGrants visits the grants that expire at or before timeNanos, earliest first.
-func scanExpiredGrants(reader kv.Reader, timeNanos int64, visit func(id uint64, user string) error) error {
-	prefix := makeKey(tableExpiry)
-	return kv.ScanRange(reader, prefix, makeKey(tableExpiry, uint64(timeNanos)+1), func(key, _ []byte) error {
-		afterTime := key[len(prefix)+8:]
-		return visit(binary.BigEndian.Uint64(afterTime), string(afterTime[8:]))
-	})
-}
-
-// HasExpiredGrant reports whether an expire_grants command at timeNanos would revoke a grant.
-func HasExpiredGrant(reader kv.Reader, timeNanos int64) (bool, error) {
-	found := false
-	err := scanExpiredGrants(reader, timeNanos, func(uint64, string) error {
-		found = true
-		return kv.ErrStopScan
-	})
-	return found, err
-}
-
-func (m *mutation) expireGrants() error {
-	expiredCount := 0
-	return scanExpiredGrants(m.tx, m.entry.TimeNanos, func(id uint64, user string) error {
-		if expiredCount++; expiredCount > maxExpiryBatchCount {
-			return kv.ErrStopScan
-		}
-		// The end of an earlier grant may have ended this one, which is then a guest's.
-		if grant, err := getGrant(m.tx, id, user); grant == nil {
-			return err
-		}
-		access, err := loadAccess(m.tx, id)
-		if err != nil {
-			return err
-		}
-		if err := m.deleteGrant(access, user); err != nil {
-			return err
-		}
-		_, err = m.saveUserRevocation(access, &pb.AuditRecord{Action: "expire", TargetUser: user})
-		return err
-	})
 }

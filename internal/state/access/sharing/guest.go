@@ -160,6 +160,9 @@ func (m *mutation) endInvalidGuests(access *Access, user string) error {
 	if m.entry.Version < version.V4 || access.Collection != nil {
 		return nil
 	}
+	if m.guestChecks != nil {
+		return m.guestChecks.addGuests(m.tx, access, user)
+	}
 	if access.Project != nil {
 		return m.endInvalidProjectGuests(access)
 	}
@@ -179,6 +182,10 @@ func (m *mutation) endInvalidGuestsOf(creator string) error {
 	if err != nil {
 		return err
 	}
+	return m.endNamedGuestsIfInvalid(guestNames)
+}
+
+func (m *mutation) endNamedGuestsIfInvalid(guestNames []string) error {
 	for _, guestName := range guestNames {
 		access, grant, err := findGuest(m.tx, guestName)
 		if grant != nil {

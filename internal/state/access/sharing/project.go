@@ -37,6 +37,9 @@ func (m *mutation) createProject() (*pb.SharingResult, error) {
 	if project.Version != 0 {
 		project.RevocationVersion = project.Version + 1
 	}
+	if m.entry.Version >= version.V5 {
+		project.OwnerStartIndex = m.entry.Index
+	}
 	if err := m.claimName(); err != nil {
 		return nil, err
 	}

@@ -70,6 +70,17 @@ func (a *Access) ReadsSnapshots() bool {
 	return a.Collection != nil && (a.Role >= RoleManager || a.withSnapshots)
 }
 
+// HasManagedProjectSince reports whether the user has owned or managed this project, and not an earlier one with its name,
+// without interruption since logIndex. 0 stands for any index before federation version 5.
+func (a *Access) HasManagedProjectSince(logIndex uint64) bool {
+	if a.Project == nil || a.Role < RoleManager || logIndex != 0 && a.Project.Id > logIndex {
+		return false
+	}
+	// Memberships have a start index in version 4 too, which cannot be compared with 0.
+	isEarlierGrant := func(grant *pb.Grant) bool { return isManagerGrant(grant) && grant.StartIndex == 0 }
+	return a.ManagerStartIndex <= logIndex || logIndex == 0 && len(a.listGroups(isEarlierGrant)) > 0
+}
+
 // RequireSnapshots returns errcode.Denied for the reader of a collection who has only its current files.
 func (a *Access) RequireSnapshots() error {
 	if a.Collection != nil && !a.ReadsSnapshots() {
@@ -161,7 +172,7 @@ func (a *Access) loadRole(reader kv.Reader, user string) error {
 		return nil
 	}
 	if user == a.getOwner() {
-		a.Role = RoleOwner
+		a.Role, a.ManagerStartIndex = RoleOwner, a.Project.GetOwnerStartIndex()
 		return nil
 	}
 	grant, err := getGrant(reader, a.GetID(), user)

@@ -79,6 +79,8 @@ type mutation struct {
 	tx      kv.Writer
 	entry   kv.LogEntry
 	command *pb.SharingCommand
+	// guestChecks, if set, defers endInvalidGuests to the end of the command.
+	guestChecks *guestChecks
 }
 
 // Apply applies command as a kv.ApplyFunc does. The result is a pb.SharingResult.

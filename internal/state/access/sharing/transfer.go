@@ -59,6 +59,15 @@ func (m *mutation) changeOwner(access *Access, newOwner string) (*pb.SharingResu
 		}
 		group.OwnerStartIndex = cmp.Or(member.GetStartIndex(), m.entry.Index)
 	}
+	if access.Project != nil && m.entry.Version >= version.V5 {
+		successor := &Access{Project: access.Project}
+		if err := successor.loadRole(m.tx, newOwner); err != nil {
+			return nil, err
+		}
+		if access.Project.OwnerStartIndex = m.entry.Index; successor.Role >= RoleManager {
+			access.Project.OwnerStartIndex = successor.ManagerStartIndex
+		}
+	}
 	if err := m.deleteGrant(access, newOwner); err != nil {
 		return nil, err
 	}

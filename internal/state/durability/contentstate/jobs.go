@@ -6,6 +6,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability/jobstate"
 )
 
@@ -20,7 +21,9 @@ func (t *Transaction) ExecuteJobCommand(command *pb.JobCommand) error {
 		if options := variant.CreateJob.GetOptions(); options == nil || options.CollectionId != command.CollectionId {
 			break
 		}
-		if err := jobstate.CreateJob(t.GetKeyspace(), variant.CreateJob); err != nil || variant.CreateJob.Options.IsForProject {
+		hasReplaced, err := jobstate.CreateJob(t.GetKeyspace(), variant.CreateJob)
+		// A change of a schedule's options is no request to save what has been released.
+		if err != nil || variant.CreateJob.Options.IsForProject || hasReplaced && t.Entry.Version >= version.V5 {
 			return err
 		}
 		path := variant.CreateJob.Options.Path

@@ -116,7 +116,7 @@ func CreateParts(t *keyspace.Transaction, parts []*pb.Job) error {
 	}
 	for _, part := range parts {
 		part.PartCount = uint32(len(parts))
-		if err := CreateJob(t, part); err != nil {
+		if _, err := CreateJob(t, part); err != nil {
 			return err
 		}
 	}
@@ -124,23 +124,23 @@ func CreateParts(t *keyspace.Transaction, parts []*pb.Job) error {
 }
 
 // CreateJob stores job with its first run. A schedule replaces an earlier one of its creator and path.
-func CreateJob(t *keyspace.Transaction, job *pb.Job) error {
+func CreateJob(t *keyspace.Transaction, job *pb.Job) (hasReplaced bool, _ error) {
 	active, ended, err := ListJobs(t.Tx, job.Options.CollectionId)
 	if err != nil {
-		return err
+		return false, err
 	}
 	if index := slices.IndexFunc(active, isScheduleOf(GetCreator(job), job.Options.Path)); index >= 0 && job.Options.IntervalNs != 0 {
-		active[index].End = pb.JobEnd_JOB_END_REPLACED
+		active[index].End, hasReplaced = pb.JobEnd_JOB_END_REPLACED, true
 		err = saveJob(t, active[index])
 	} else if len(active) >= MaxActiveCount {
-		return errTooManyJobs
+		return false, errTooManyJobs
 	}
 	for _, old := range ended[:max(0, len(ended)-maxEndedCount)] {
 		err = errors.Join(err, t.DeleteKey(encodeJobKey(old.Options.CollectionId, old.Id)))
 	}
 	job.Id, job.CreatedNs = t.Entry.Index, t.Entry.TimeNanos
 	job.CurrentRun = &pb.JobRun{Number: 1, StartNs: job.CreatedNs, ReportNs: job.CreatedNs}
-	return errors.Join(err, saveJob(t, job))
+	return hasReplaced, errors.Join(err, saveJob(t, job))
 }
 
 // CancelJob ends the job or the schedule of request. A job that has ended stays as it is.

@@ -12,16 +12,21 @@ import (
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 )
 
+// expireGrants logs every expiry that is due, in as many commands as that takes.
 func expireGrants(ctx context.Context, core *view.Core) error {
-	if !core.Replica.IsLeader(raftgroup.Access) {
-		return nil
+	for nowNanos := core.Replica.GetUnixNanos(); core.Replica.IsLeader(raftgroup.Access); nowNanos = min(nowNanos, core.Replica.GetUnixNanos()) {
+		if expired, err := sharing.HasExpiredGrant(core.Replica.GetReader(raftgroup.Access), nowNanos); !expired {
+			return err
+		}
+		_, position, err := core.ProposeSharing(ctx, nil, &pb.SharingCommand{Command: &pb.SharingCommand_ExpireGrants{ExpireGrants: &pb.Empty{}}})
+		if err != nil {
+			return err
+		}
+		if err := core.Replica.WaitApplied(ctx, raftgroup.Access, position.Index); err != nil {
+			return err
+		}
 	}
-	expired, err := sharing.HasExpiredGrant(core.Replica.GetReader(raftgroup.Access), core.Replica.GetUnixNanos())
-	if !expired {
-		return err
-	}
-	_, _, err = core.ProposeSharing(ctx, nil, &pb.SharingCommand{Command: &pb.SharingCommand_ExpireGrants{ExpireGrants: &pb.Empty{}}})
-	return err
+	return nil
 }
 
 const expiryInterval = time.Second

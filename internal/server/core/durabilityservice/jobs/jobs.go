@@ -114,6 +114,7 @@ func (s *service) newJob(user principal.Principal, options *pb.JobOptions, colle
 	job := &pb.Job{
 		Options: options, Creator: transport.ToSubject(user), IsByManager: collection.Owner != user.GetAddress(),
 		Incarnation: collection.Incarnation, MoveCount: collection.MoveCount, TransferCount: collection.TransferCount,
+		AccessIndex: s.replica.GetAppliedIndex(raftgroup.Access),
 	}
 	if job.IsByManager && (options.IsForProject || options.Region != "" || options.RetainUntilNs != 0 || options.UpdatedProject != "") {
 		return nil, errcode.New(errcode.Denied, "only the owner of collection %q sets a region or a retention, "+
@@ -132,7 +133,6 @@ func (s *service) newJob(user principal.Principal, options *pb.JobOptions, colle
 	if !job.IsByManager {
 		return job, nil
 	}
-	job.AccessIndex = s.replica.GetAppliedIndex(raftgroup.Access)
 	return job, s.callers.RecordChange(user.GetAddress(), "request-protect", collection, [][]byte{options.Path})
 }
 
