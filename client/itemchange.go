@@ -87,6 +87,7 @@ func (i *itemChange) sendRequest(ctx context.Context, call projectCall, paths []
 		Mirroring: &pb.MirroringOptions{
 			DryRun: i.isDryRun || i.options.ConfirmWithheld, SkipsScan: i.options.SkipScan, LinkPolicy: linkPolicy, CallerRoots: callerRoots,
 			RequiresAllCollections: i.requiresAllCollections, ConfirmsWithheld: i.options.ConfirmWithheld,
+			ReviewTimeNs: toNanos(i.options.ReviewTime), ExpectedChangeDigest: i.options.ExpectedDigest,
 		},
 	})
 	for _, failure := range reply.GetFailures() {
@@ -94,6 +95,9 @@ func (i *itemChange) sendRequest(ctx context.Context, call projectCall, paths []
 		i.failures.addFailure(failure.GetPath(), pathErr)
 		// A path that matches nothing, or that stays in a tag, fails alone.
 		i.isRefused = i.isRefused || errcode.Get(pathErr) != errcode.NotFound && errcode.Get(pathErr) != errcode.Denied
+	}
+	if reply != nil {
+		i.result.Digest = reply.ChangeDigest
 	}
 	counts, result := reply.GetItemCounts(), &i.result
 	result.FileCount += reply.GetFileCount()

@@ -51,6 +51,10 @@ type ItemOptions struct {
 	// ReadVersion, if set, is the Project.Version that the user has seen. An addition or update fails if a removal of its
 	// paths followed it.
 	ReadVersion uint64
+	// ReviewTime, if set, is when the user listed the files. The change fails if it would pin a file that was written since.
+	ReviewTime time.Time
+	// ExpectedDigest, if set, is the ItemResult.Digest of a dry run. The change fails if it would differ from that.
+	ExpectedDigest *uint64
 	// ReportFailure, if set, is called for each path that selects no file, or that cannot be changed.
 	ReportFailure func(FileFailure)
 	// ReportWarning, if set, is called for each removed path that an addition leaves out, and for each
@@ -76,6 +80,8 @@ type ItemResult struct {
 	UnresolvedLinkCount uint64
 	// RetainingTags are the tags that still have a version which was replaced or dropped.
 	RetainingTags []string
+	// Digest identifies the changes of a dry run. It is nil if the core runs an earlier release.
+	Digest *uint64
 }
 
 // AddItems makes project equal to the user's own collections beneath targets, after their agents have scanned them.

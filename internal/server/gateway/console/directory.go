@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -38,6 +39,8 @@ type directoryView struct {
 	OfflineCollections []string
 	// HasOutage is set while a copy that Totals counts may be unreadable.
 	HasOutage bool
+	// ListingNanos precedes the listing.
+	ListingNanos int64
 
 	// version is that of a project, which the other pages must have too.
 	version   client.ProjectVersion
@@ -103,7 +106,7 @@ func newEntryRow(directory location, entry client.Entry) entryRow {
 }
 
 func showDirectory(ctx context.Context, e *exchange) (err error) {
-	view, query := &directoryView{}, e.request.URL.Query()
+	view, query := &directoryView{ListingNanos: time.Now().UnixNano()}, e.request.URL.Query()
 	if view.location, err = parseLocation(e.request); err != nil {
 		return err
 	}

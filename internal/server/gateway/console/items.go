@@ -38,7 +38,8 @@ func showUpdate(ctx context.Context, e *exchange) (err error) {
 }
 
 // updateItems answers with the counts. Its form runs once, because a reload of that answer would share the files that
-// have been created since. A preview changes nothing, and so leaves its form valid.
+// have been created since. A preview changes nothing, and so leaves its form valid. The session's next update of
+// the project must make the changes of that preview.
 func updateItems(ctx context.Context, e *exchange) (_ string, err error) {
 	var view struct {
 		Header nameHeader
@@ -62,10 +63,13 @@ func updateItems(ctx context.Context, e *exchange) (_ string, err error) {
 	if err := e.viewer.VerifyOrigins(ctx, view.Header.Name, view.Header.ownedCollections...); err != nil {
 		return "", err
 	}
+	if !view.IsPreview {
+		options.ExpectedDigest = sessions.getPreview(sessionToken, view.Header.Name)
+	}
 	if view.ItemResult, err = e.viewer.UpdateItems(ctx, view.Header.Name, options); err != nil {
 		return "", failures.wrapError(err)
 	}
-	if !view.IsPreview {
+	if sessions.setPreview(sessionToken, view.Header.Name, view.Digest); !view.IsPreview {
 		sessions.markFormUsed(sessionToken, formToken)
 	}
 	return "", e.renderPage("update-result", "Update of "+view.Header.Name, view)

@@ -70,22 +70,53 @@ func showJobs(ctx context.Context, e *exchange) (err error) {
 	}
 	classes := map[string]string{"succeeded": "good", "failing": "bad", "overdue": "bad", "failed": "bad", "fenced": "warning"}
 	for _, job := range slices.Backward(jobs) {
-		isActive := slices.Contains([]string{"running", "scheduled", "failing", "overdue"}, job.State)
-		view.Rows = append(view.Rows, jobRow{Job: job, Class: classes[job.State], IsActive: isActive})
+		view.Rows = append(view.Rows, jobRow{Job: job, Class: classes[job.State], IsActive: isJobActive(job)})
 	}
 	e.addLostCounts(ctx, view.Rows)
 	return e.renderPage("jobs", "Jobs", view)
 }
 
-// startJob protects a whole collection, once or on a schedule.
+func isJobActive(job client.Job) bool {
+	return slices.Contains([]string{"running", "scheduled", "failing", "overdue"}, job.State)
+}
+
+// findSchedule returns the viewer's active schedule of a whole collection, or nil.
+func findSchedule(ctx context.Context, e *exchange, collection string) (*client.Job, error) {
+	jobs, err := e.viewer.ListJobs(ctx)
+	for _, job := range jobs {
+		if job.Interval != 0 && job.Target == (client.Target{Name: collection}) && job.Creator == e.viewer.GetUser() && isJobActive(job) {
+			return &job, err
+		}
+	}
+	return nil, err
+}
+
+// startJob protects a whole collection, once or on a schedule. A schedule keeps the options of the one that it replaces.
 func startJob(ctx context.Context, e *exchange) (string, error) {
 	interval, err := time.ParseDuration(cmp.Or(e.getField("interval"), "0"))
 	if err != nil {
 		return "", errcode.New(errcode.Invalid, "interval is %.40q, expected a duration such as 24h", e.getField("interval"))
 	}
 	name := e.request.PathValue("name")
+	var options client.JobOptions
+	if interval != 0 {
+		replaced, err := findSchedule(ctx, e, name)
+		if err != nil {
+			return "", err
+		}
+		if replaced != nil {
+			options = replaced.JobOptions
+		}
+		if replaced != nil && !replaced.LastSuccess.IsZero() {
+			options.Region = "" // It has set that rule, which the owner may have changed since.
+		}
+		if options.RetainUntil.Before(time.Now()) {
+			options.RetainUntil = time.Time{}
+		}
+	}
+	options.Interval = interval
 	if err = e.viewer.VerifyOrigins(ctx, name, name); err == nil {
-		_, err = e.viewer.StartJob(ctx, client.Target{Name: name}, client.JobOptions{Interval: interval})
+		_, err = e.viewer.StartJob(ctx, client.Target{Name: name}, options)
 	}
 	return jobsPath, err
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -14,12 +16,20 @@ import (
 type selection struct {
 	location
 	Targets []client.Target
+	// ListingNanos is when the page with the files was shown.
+	ListingNanos int64
 }
 
 // parseSelection decodes the fields "item", which are percent-encoded like the field "at".
 func parseSelection(e *exchange) (selected selection, err error) {
 	if selected.location, err = parseLocation(e.request); err != nil {
 		return selected, err
+	}
+	selected.ListingNanos = time.Now().UnixNano()
+	if text := e.getField("listed"); text != "" {
+		if selected.ListingNanos, err = strconv.ParseInt(text, 10, 64); err != nil {
+			return selected, errcode.New(errcode.Invalid, "listed is %.40q, expected the time of the form's page", text)
+		}
 	}
 	for _, item := range e.request.PostForm["item"] {
 		path, err := url.QueryUnescape(item)
@@ -55,6 +65,9 @@ func showSelection(ctx context.Context, e *exchange) (err error) {
 		return err
 	}
 	if view.Header.IsProject {
+		if err := checkListedVersion(ctx, e, view.location); err != nil {
+			return err
+		}
 		return e.renderPage("removal", "Remove files from "+view.Name, view)
 	}
 	if _, view.Projects, err = e.viewer.ListNames(ctx); err != nil {
@@ -62,6 +75,19 @@ func showSelection(ctx context.Context, e *exchange) (err error) {
 	}
 	view.Projects = slices.DeleteFunc(view.Projects, func(project client.Project) bool { return project.Frozen })
 	return e.renderPage("selection", "Share files of "+view.Name, view)
+}
+
+// checkListedVersion fails if the files of a project have changed since the page from which the user has selected some.
+func checkListedVersion(ctx context.Context, e *exchange, directory location) error {
+	listed, err := parseProjectVersion(e.request.PostForm)
+	if err != nil || listed.ProjectID == 0 {
+		return err
+	}
+	current, err := readProjectVersion(ctx, e, directory.WithPath(""))
+	if err == nil && current != listed {
+		return errcode.New(errcode.Conflict, "%w", client.ErrOutdatedCommand)
+	}
+	return err
 }
 
 // addSelection calls add with the form's selection, and names the paths that fail.
@@ -76,6 +102,7 @@ func addSelection(ctx context.Context, e *exchange, add func([]client.Target, cl
 	var failures failureList
 	return failures.wrapError(add(selected.Targets, client.ItemOptions{
 		SnapshotID: selected.SnapshotID, Links: client.LinkPolicy(e.getField("links")), ReportFailure: failures.addFailure,
+		ReviewTime: time.Unix(0, selected.ListingNanos),
 	}))
 }
 
@@ -86,12 +113,19 @@ func createProject(ctx context.Context, e *exchange) (string, error) {
 	})
 }
 
-// addToProject reads the field "project" as NAME:VERSION.
+// addToProject reads the field "project" as NAME:VERSION. Its form runs once for each project, as that of updateItems does.
 func addToProject(ctx context.Context, e *exchange) (string, error) {
 	project, versionText, _ := strings.Cut(e.getField("project"), ":")
+	sessions, sessionToken, formToken := &e.console.sessions, getSessionToken(e.request), e.getField("token")+" "+project
+	if sessions.isFormUsed(sessionToken, formToken) {
+		return "", errcode.New(errcode.Conflict, "this form has already added its files; to share later changes, select them again")
+	}
 	return getPageURL("sharing", project), addSelection(ctx, e, func(targets []client.Target, options client.ItemOptions) (err error) {
-		if options.ReadVersion, err = parseVersion(versionText); err == nil {
-			_, err = e.viewer.AddItems(ctx, project, targets, options)
+		if options.ReadVersion, err = parseVersion(versionText); err != nil {
+			return err
+		}
+		if _, err = e.viewer.AddItems(ctx, project, targets, options); err == nil {
+			sessions.markFormUsed(sessionToken, formToken)
 		}
 		return err
 	})

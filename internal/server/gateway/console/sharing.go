@@ -22,6 +22,11 @@ type grantsView struct {
 	CanGrant, CanRevoke bool
 }
 
+// HasExpiry reports whether a user or group has a last day.
+func (v grantsView) HasExpiry() bool {
+	return slices.ContainsFunc(v.Grants, func(grant client.Grant) bool { return !grant.Expiry.IsZero() && !names.IsGuest(grant.User) })
+}
+
 // includesViewer reports whether grantee is the viewer, or one of groups, which are the viewer's.
 func (e *exchange) includesViewer(grantee string, groups []client.Group) bool {
 	return grantee == e.viewer.GetUser() || slices.ContainsFunc(groups, func(group client.Group) bool { return group.Name == grantee })
@@ -72,9 +77,12 @@ func parseExpiry(date string) (time.Time, error) {
 func setGrant(ctx context.Context, e *exchange) (_ string, err error) {
 	name := e.request.PathValue("name")
 	grant := client.Grant{User: e.getField("user"), Role: client.Role(e.getField("role")), WithSnapshots: e.getField("snapshots") != ""}
-	grant.RemovesSnapshots = !grant.WithSnapshots && grant.Role != client.RoleManager
+	grant.RemovesSnapshots = !grant.WithSnapshots && grant.Role == client.RoleReader
 	if grant.Expiry, err = parseExpiry(e.getField("expiry")); err != nil {
 		return "", err
+	}
+	if grant.RemovesExpiry = e.getField("permanent") != ""; grant.RemovesExpiry && !grant.Expiry.IsZero() {
+		return "", errcode.New(errcode.Invalid, "the form both sets and removes the last day")
 	}
 	if grant.ReadVersion, err = parseVersion(e.getField("version")); err != nil {
 		return "", err

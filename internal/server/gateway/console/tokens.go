@@ -3,6 +3,7 @@ package console
 import (
 	"crypto/rand"
 	"crypto/sha256"
+	"strings"
 	"sync"
 	"time"
 
@@ -28,6 +29,8 @@ type tokenEntry struct {
 	expiry    time.Time
 	// usedForms has the tokens of the session's forms that have succeeded and must not run again.
 	usedForms map[string]bool
+	// previews has the digest of the last preview of each project that has not been updated since.
+	previews map[string]*uint64
 }
 
 func (t *tokenTable) addToken(principal principal.Principal, lifetime time.Duration) string {
@@ -51,7 +54,7 @@ func (t *tokenTable) addToken(principal principal.Principal, lifetime time.Durat
 		delete(t.entries, oldestKey)
 	}
 	token := rand.Text()
-	t.entries[sha256.Sum256([]byte(token))] = tokenEntry{principal, now.Add(lifetime), map[string]bool{}}
+	t.entries[sha256.Sum256([]byte(token))] = tokenEntry{principal, now.Add(lifetime), map[string]bool{}, map[string]*uint64{}}
 	return token
 }
 
@@ -78,6 +81,24 @@ func (t *tokenTable) isFormUsed(token, formToken string) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.entries[sha256.Sum256([]byte(token))].usedForms[formToken]
+}
+
+// setPreview forgets the preview of project if digest is nil. It bounds the previews as markFormUsed bounds the forms.
+func (t *tokenTable) setPreview(token, project string, digest *uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	key := sha256.Sum256([]byte(token))
+	if entry, isFound := t.entries[key]; !isFound || digest == nil {
+		delete(entry.previews, project)
+	} else if entry.previews[strings.Clone(project)] = digest; len(entry.previews) >= maxUsedFormCount {
+		delete(t.entries, key)
+	}
+}
+
+func (t *tokenTable) getPreview(token, project string) *uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.entries[sha256.Sum256([]byte(token))].previews[project]
 }
 
 // takeToken is findToken, and removes the token.

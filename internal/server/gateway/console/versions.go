@@ -16,6 +16,8 @@ func showVersions(ctx context.Context, e *exchange) (err error) {
 		Tags      []client.Tag
 		Snapshots []client.Snapshot
 		Forms     formSource
+		// Schedule is the one that the form would replace, or nil.
+		Schedule *client.Job
 	}
 	if view.Forms, err = e.prepareForms(ctx); err != nil {
 		return err
@@ -31,9 +33,24 @@ func showVersions(ctx context.Context, e *exchange) (err error) {
 	if err != nil {
 		return err
 	}
+	if view.Header.IsOwner && !view.Header.IsProject {
+		if view.Schedule, err = findSchedule(ctx, e, view.Name); err != nil {
+			return err
+		}
+	}
 	slices.Reverse(view.Tags)
 	slices.Reverse(view.Snapshots)
 	return e.renderPage("versions", "Versions of "+view.Name, view)
+}
+
+// readProjectVersion returns the version that a listing of directory has now.
+func readProjectVersion(ctx context.Context, e *exchange, directory location) (version client.ProjectVersion, err error) {
+	options := directory.newListOptions()
+	options.Version = &version
+	for _, err = range e.viewer.List(ctx, directory.Target, options) {
+		break
+	}
+	return version, err
 }
 
 func createTag(ctx context.Context, e *exchange) (string, error) {
@@ -42,14 +59,9 @@ func createTag(ctx context.Context, e *exchange) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	options := files.newListOptions()
-	options.Version = &client.ProjectVersion{}
-	for _, err = range e.viewer.List(ctx, files.Target, options) {
-		break
-	}
-	if err != nil {
+	if current, err := readProjectVersion(ctx, e, files); err != nil {
 		return "", err
-	} else if options.Version.ItemVersion != shownVersion {
+	} else if current.ItemVersion != shownVersion {
 		return "", errcode.New(errcode.Conflict, "%w", client.ErrOutdatedCommand)
 	}
 	var failures failureList

@@ -51,6 +51,8 @@ type itemChange struct {
 	selectors []*selector
 	// oldestReplacedVersion is the least project version whose content the change replaces or drops, or 0.
 	oldestReplacedVersion uint64
+	// changeDigest is that of pb.ProjectResponse.
+	changeDigest uint64
 	// failures name what the change leaves out, and refusals why it must not be published.
 	failures, refusals []*pb.FileFailure
 }
@@ -214,6 +216,7 @@ func (s *itemSource) addRule(path []byte, kind pb.PathRuleKind, ruleVersion uint
 // countChange counts the replacement of old, which may be zero, by file, which may be nil.
 func (c *itemChange) countChange(selected *selector, old leaf, file *pb.FileVersion) {
 	selected.hasChanges = true
+	c.addToDigest(old.file, file)
 	wasFile, isFile := old.file != nil && !old.file.Type.IsDirectory(), file != nil && !file.Type.IsDirectory()
 	switch counts := c.mirroring.Counts; {
 	case wasFile && isFile:
@@ -239,7 +242,7 @@ func (c *itemChange) finishChange(ctx context.Context, stageErr error) (*pb.Proj
 		return &pb.ProjectResponse{Project: c.resolved.Project, Failures: c.refusals}, nil
 	}
 	if err == nil {
-		err = c.stage.finishCommands(ctx)
+		err = cmp.Or(c.stage.finishCommands(ctx), c.checkDigest())
 	}
 	if err == nil {
 		err = c.encodeLinkEvents()
@@ -272,7 +275,9 @@ func (c *itemChange) finishChange(ctx context.Context, stageErr error) (*pb.Proj
 			return nil, err
 		}
 	}
-	response.Failures = c.failures
+	if response.Failures = c.failures; c.message.Mirroring.GetDryRun() {
+		response.ChangeDigest = &c.changeDigest
+	}
 	response.RetainingTags, err = c.listRetainingTags()
 	return response, err
 }

@@ -250,6 +250,9 @@ func (m *itemMerge) pinVersion(ctx context.Context, file *pb.FileVersion, old le
 		m.selected.markLink()
 	}
 	if isNew {
+		if err := m.checkReviewTime(file); err != nil {
+			return false, err
+		}
 		m.countChange(m.selected, old, file)
 		m.recordType(file)
 	}

@@ -1,0 +1,42 @@
+package projects
+
+import (
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+// A request can state what its user has reviewed: a dry run, or the files as of some time.
+
+// addToDigest records that the path of old, or of file, gets file. Either may be nil. The digest is a sum, and 0 without a change.
+func (c *itemChange) addToDigest(old, file *pb.FileVersion) {
+	if !c.message.Mirroring.GetDryRun() && (c.message.Mirroring == nil || c.message.Mirroring.ExpectedChangeDigest == nil) {
+		return
+	}
+	entry := file
+	if entry == nil {
+		entry = old
+	}
+	c.changeDigest += xxhash.Sum64(fmt.Appendf(nil, "%d %t %d %x %s", entry.CollectionId, file == nil, entry.Type, entry.Hash, entry.Path))
+}
+
+// checkDigest accepts an empty change, which is what the retry of a committed one finds.
+func (c *itemChange) checkDigest() error {
+	options := c.message.Mirroring
+	if options == nil || options.ExpectedChangeDigest == nil || c.changeDigest == 0 || c.changeDigest == *options.ExpectedChangeDigest {
+		return nil
+	}
+	return errcode.New(errcode.Conflict, "nothing was changed, because the files have changed since the preview: preview them again")
+}
+
+// checkReviewTime refuses a new item. It ignores an mtime in the future, which no later review could precede.
+func (s *itemSource) checkReviewTime(file *pb.FileVersion) error {
+	reviewNanos := s.message.Mirroring.GetReviewTimeNs()
+	if reviewNanos == 0 || file.Type.IsDirectory() || file.MtimeNs <= reviewNanos || file.MtimeNs > s.Replica.GetUnixNanos() {
+		return nil
+	}
+	return s.addRefusal(file.Path, errcode.Conflict, "nothing was changed, because this file was written after the files were listed: list them again")
+}
