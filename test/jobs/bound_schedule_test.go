@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,5 +45,21 @@ func TestNewIntervalUndoesNoUnprotect(t *testing.T) {
 		waitForRun()
 		f.runCommand(3, "cat", "data:raw/a", "--at", "+1h")
 		f.runCommand(0, "cat", "data:kept", "--at", "+1h")
+	})
+}
+
+func TestReplacedAuthorityFencesASchedule(t *testing.T) {
+	runFixture(t, newSmallFiles(), func(f *fixture) {
+		f.runCommand(0, "grant", "data", sim.GetUser(otherSite), "--role", "manager")
+		f.RunAsUser(f.t, otherSite, "protect", "data:", "--every", interval.String())
+		var request struct {
+			ID string `json:"request_id"`
+		}
+		require.NoError(f.t, f.RunJSON(f.t.Context(), f.GetAdminProfile(otherSite), &request,
+			"site", "replace-authority", "--config", filepath.Join(f.Directory, "sites", otherSite, "config", "gateway.toml")))
+		for _, site := range []string{ownerSite, "site05"} {
+			f.RunAsAdmin(f.t, site, "site", "approve", request.ID)
+		}
+		require.Contains(f.t, string(f.runCommand(0, "job", "list", "--json").Stdout), "the authority of its creator's site was replaced")
 	})
 }
