@@ -113,3 +113,14 @@ func TestFormsKeepWhatTheyDoNotSet(t *testing.T) {
 		require.Contains(f.t, access.getText("grants"), user+" manager Revoke")
 	})
 }
+
+func TestSelectionFormRefusesAFileThatArrivesWithAnOldMtime(t *testing.T) {
+	runStaleFormTest(t, func(f *staleFormFixture) {
+		f.writeFile("moved")
+		selection := f.getForm("/browse/data", "Share selected…").submitFields(http.StatusOK, "item", "raw")
+		require.NoError(f.t, os.Rename(filepath.Join(f.root, "moved"), filepath.Join(f.root, "raw/moved")))
+		selection.getForm("Add files").submitFields(http.StatusOK, "project", selection.getOption("study"))
+		require.Contains(f.t, f.runCommand("ls", "-r", "study:"), "raw/moved")
+		f.t.Skip("expected failure: the form shares a file that was moved into its directory after the listing")
+	})
+}

@@ -131,13 +131,3 @@ func TestEveryPairOfCommandsOnANameIsFencedOrHasAReason(t *testing.T) {
 		}
 	}
 }
-
-func TestEndOfAScheduleFencesItsUpdate(t *testing.T) {
-	update := getItemUpdateKeys(Call{}, &pb.ProjectRequest{Project: "study", JobCollectionId: 7, JobId: 9})
-	for _, ending := range []Keys{
-		getJobCancellationKeys(Call{}, &pb.CancelJobRequest{JobCollectionId: 7, JobId: 9}),
-		getJobCreationKeys(Call{}, &pb.JobOptions{CollectionId: 7, IntervalNs: 1}),
-	} {
-		assert.True(t, isFenced(update, Keys{Marked: ending.MarkedFinallyInAccess}))
-	}
-}

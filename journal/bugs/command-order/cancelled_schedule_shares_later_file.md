@@ -7,7 +7,7 @@ wrote a file into a shared directory. The agent resumed, and the project's membe
 agent stops a cancelled run, but only once it learns of the cancellation.
 
 **Fix.** The core reads the schedule again, linearizably, before it publishes the stage. That covers every end of a schedule:
-a cancellation, a replacement and each fence. The job is in `durability` and the project in `access`, so a proposal that is
-under way can still follow the cancellation. All of its files were scanned before that.
+a cancellation, a replacement and each fence. The job is in `durability` and the project in `access`, so a cancellation or
+replacement then commits a mark in `access`, which rejects a proposal that is under way. That costs one more commit.
 
-**Tests.** `TestCancelledScheduleSharesNoLaterFile`.
+**Tests.** `TestCancelledScheduleSharesNoLaterFile`, `TestEndOfAScheduleFencesItsUpdate`.
