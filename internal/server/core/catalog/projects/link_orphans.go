@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/linktargets"
@@ -118,27 +119,19 @@ func (s *itemSource) dropOrphans(ctx context.Context) error {
 	return nil
 }
 
-// encodeLinkEvents completes c.mirroring. If the events exceed the log entry, all items of their collections count as
-// named from then on.
+// encodeLinkEvents completes c.mirroring. It fails if the events exceed the log entry, since a target without the record
+// of its link would stay shared after that link's removal.
 func (c *itemChange) encodeLinkEvents() (err error) {
-	var sources []*itemSource
 	var events []*pb.LinkEvent
 	for _, name := range slices.Sorted(maps.Keys(c.sources)) {
-		isSelected := func(selected *selector) bool { return selected.collectionName == name }
-		if source := c.sources[name]; len(source.linkEvents) > 0 && slices.ContainsFunc(c.selectors, isSelected) {
-			sources, events = append(sources, source), append(events, source.linkEvents...)
+		if slices.ContainsFunc(c.selectors, func(selected *selector) bool { return selected.collectionName == name }) {
+			events = append(events, c.sources[name].linkEvents...)
 		}
 	}
 	c.mirroring.LinkEvents, err = sharing.EncodeLinkEvents(events)
-	if err != nil || proto.Size(c.mirroring) <= maxRuleBytes {
-		return err
+	if size := proto.Size(c.mirroring); err == nil && len(events) > 0 && size > maxRuleBytes {
+		return errcode.New(errcode.Invalid, "the request's paths and symbolic links take %d bytes to record, expected at most %d: "+
+			"add or update fewer directories at a time", size, maxRuleBytes)
 	}
-	events = nil
-	for _, source := range sources {
-		events = append(events, &pb.LinkEvent{CollectionId: source.collection.Id, Kind: pb.LinkEventKind_LINK_EVENT_KIND_NAMED})
-		c.Progress.AddWarning(source.getProjectPath(nil), "the request has too many symbolic links to record: "+
-			"their targets stay in the project until they are removed by their own paths")
-	}
-	c.mirroring.LinkEvents, err = sharing.EncodeLinkEvents(events)
 	return err
 }
