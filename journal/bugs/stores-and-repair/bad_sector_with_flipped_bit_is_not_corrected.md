@@ -8,6 +8,7 @@
 the parity copies it into the run. `LocateFlippedPair` finds both, since their distance is a multiple of the parity's size.
 
 **Cost.** Damage that nothing corrects takes a search of up to 136 offsets, with one pass over a cell's bits for each.
+The first version computed each bit's syndrome again for each offset, and a `verify` of a destroyed copy took ten times as long. One table of 2 MiB now has them.
 A run that destroys the header also destroys the cells' checksums, so several further flips are then found only if their copies fall into different sections.
 
 **Test.** `TestUnalignedRunAndFlippedBitsAreCorrectedTogether`.

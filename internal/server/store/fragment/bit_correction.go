@@ -72,28 +72,26 @@ func (f correctedFile) correctCells(header *erasure.Header) error {
 	return nil
 }
 
-// correctCell inverts one bit of a cell with a wrong checksum. If getPartner is not nil, it may instead invert two, the
-// second at the bit offset in the file that getPartner returns for the first.
-func (f correctedFile) correctCell(header *erasure.Header, rowIndex int, buffer []byte, getPartner func(bitOffset int64) int64) error {
+// correctCell inverts one bit of a cell with a wrong checksum. If the trailer has corrected the range at the file offset
+// *runOffset, it may instead invert a bit and its copy in that range.
+func (f correctedFile) correctCell(header *erasure.Header, rowIndex int, buffer []byte, runOffset *int64) error {
 	cell, offset := buffer[:header.Geometry.GetRow(rowIndex).CellSize], header.Geometry.GetCellOffset(rowIndex)
 	checksum := header.Checksums[rowIndex]
 	if err := readFull(f.File, cell, offset); err != nil || erasure.GetChecksum(cell) == checksum {
 		return err
 	}
-	invertBit := func(bitIndex int) {
+	var bitIndexes []int
+	if bitIndex, isFound := erasure.LocateFlippedBit(cell, checksum); isFound {
+		bitIndexes = []int{bitIndex}
+	} else if runOffset != nil {
+		bitIndexes = erasure.LocateFlippedPair(cell, checksum, int(*runOffset-offset), header.Geometry.GetParitySize())
+	}
+	if len(bitIndexes) == 0 {
+		return errcode.New(errcode.Corrupt, "cell of row %d differs in more than one bit", rowIndex)
+	}
+	for _, bitIndex := range bitIndexes {
 		erasure.InvertBit(cell, bitIndex)
 		f.correctedBytes[offset+int64(bitIndex/8)] = cell[bitIndex/8]
 	}
-	bitIndex, isFound := erasure.LocateFlippedBit(cell, checksum)
-	if !isFound && getPartner != nil {
-		getPartnerIndex := func(bitIndex int) int { return int(getPartner(8*offset+int64(bitIndex)) - 8*offset) }
-		if bitIndex, isFound = erasure.LocateFlippedPair(cell, checksum, getPartnerIndex); isFound {
-			invertBit(getPartnerIndex(bitIndex))
-		}
-	}
-	if !isFound {
-		return errcode.New(errcode.Corrupt, "cell of row %d differs in more than one bit", rowIndex)
-	}
-	invertBit(bitIndex)
 	return nil
 }

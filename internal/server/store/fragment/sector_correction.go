@@ -85,7 +85,7 @@ type damagedSection struct {
 	// verify reads the section from source.
 	verify func(source disk.File) error
 	// correctBits is correctedFile.correctHeader or correctedFile.correctCell for the section.
-	correctBits func(file correctedFile, getPartner func(bitOffset int64) int64) error
+	correctBits func(file correctedFile, runOffset int64) error
 }
 
 // findDamagedSection returns the first section of a fragment file that is unreadable or has a wrong checksum. It
@@ -96,15 +96,15 @@ func findDamagedSection(source disk.File, location Location, fragmentIndex int) 
 	section := damagedSection{0, int64(geometry.GetHeaderSize()), func(source disk.File) (err error) {
 		header, err = readMatchingHeader(source, location, fragmentIndex)
 		return err
-	}, func(file correctedFile, _ func(int64) int64) error { return file.correctHeader(geometry) }}
+	}, func(file correctedFile, _ int64) error { return file.correctHeader(geometry) }}
 	buffer := make([]byte, geometry.GetRow(0).CellSize)
 	err := section.verify(source)
 	for rowIndex := 0; rowIndex < geometry.GetRowCount() && err == nil; rowIndex++ {
 		cell, offset := buffer[:geometry.GetRow(rowIndex).CellSize], geometry.GetCellOffset(rowIndex)
 		section = damagedSection{offset, offset + int64(len(cell)), func(source disk.File) error {
 			return (&fragmentReader{file: source, header: header}).readCell(rowIndex, cell)
-		}, func(file correctedFile, getPartner func(int64) int64) error {
-			return file.correctCell(header, rowIndex, buffer, getPartner)
+		}, func(file correctedFile, runOffset int64) error {
+			return file.correctCell(header, rowIndex, buffer, &runOffset)
 		}}
 		err = section.verify(source)
 	}
@@ -136,9 +136,8 @@ func correctSectors(source disk.File, location Location, fragmentIndex int) (*fr
 			patched := patchedFile{source, slices.Clone(sectors), firstOffset}
 			run := patched.patch[offset-firstOffset:]
 			syndrome.CorrectBytes(run[:min(len(run), paritySize)], offset)
-			corrected, period := newCorrectedFile(patched), 8*int64(paritySize)
-			getPartner := func(bitOffset int64) int64 { return 8*offset + ((bitOffset-8*offset)%period+period)%period }
-			if hasFlippedBits && section.correctBits(corrected, getPartner) != nil || section.verify(corrected) != nil {
+			corrected := newCorrectedFile(patched)
+			if hasFlippedBits && section.correctBits(corrected, offset) != nil || section.verify(corrected) != nil {
 				continue
 			}
 			// A checksum can suggest flipped bits by chance, so only an exact match ends the search.
