@@ -39,8 +39,8 @@ type Entry struct {
 	// Mode and ModificationTime of a directory that has entries are zero if they were not indexed.
 	Mode             fs.FileMode
 	ModificationTime time.Time
-	// VersionDelay, added to ModificationTime, gives a later second than that of the content which the file replaced with
-	// the same mtime. It is zero otherwise.
+	// VersionDelay, added to ModificationTime, gives a later second than that of any content which the file has replaced.
+	// It is zero if the mtimes of the path have only advanced.
 	VersionDelay time.Duration
 	// Durable is set if this version has a saved durable copy: one that is not lost, released, unverified or unstable.
 	Durable bool

@@ -12,9 +12,9 @@ import (
 	"github.com/fedstore/fedstore/internal/base/version"
 )
 
-// S3 clients take a file of equal size and time, in whole seconds, for unchanged. So content that replaces other content
-// without a later second in its mtime gets a version time: the second after that of the content which it replaces.
-// The value of a path has one record for each such content, the newest first: its hash, and that second (8 bytes).
+// S3 clients take a file of equal size and time, in whole seconds, for unchanged. So the version time of a path never
+// goes back, and each other content has a later second. It is the mtime, unless that would break this rule.
+// The value of a path has one record for each such exception, the newest first: its hash, and that second (8 bytes).
 
 const (
 	versionTimeSize = hashSize + 8
@@ -55,15 +55,18 @@ func storeVersionTimes(tx kv.Writer, entry kv.LogEntry, changes *pb.IndexChanges
 			return entries.GetError()
 		}
 		previous, hash, path := entries.Value(), value[hashOffset:mtimeOffset], key[len(entryPrefix):]
-		if !hasType(previous, pb.EntryType_ENTRY_TYPE_FILE) || bytes.Equal(previous[hashOffset:mtimeOffset], hash) {
+		if !hasType(previous, pb.EntryType_ENTRY_TYPE_FILE) {
 			return nil
 		}
 		records := times.findRecords(path)
-		previousSeconds := findVersionSeconds(records, previous[hashOffset:mtimeOffset], getMtimeSeconds(previous))
-		if seconds := getMtimeSeconds(value); seconds < getMtimeSeconds(previous) || seconds > previousSeconds {
+		minSeconds := findVersionSeconds(records, previous[hashOffset:mtimeOffset], getMtimeSeconds(previous))
+		if !bytes.Equal(previous[hashOffset:mtimeOffset], hash) {
+			minSeconds++
+		}
+		if findVersionSeconds(records, hash, getMtimeSeconds(value)) >= minSeconds {
 			return nil
 		}
-		updated := binary.BigEndian.AppendUint64(bytes.Clone(hash), uint64(previousSeconds+1))
+		updated := binary.BigEndian.AppendUint64(bytes.Clone(hash), uint64(minSeconds))
 		updated = append(updated, records[:min(len(records), (maxVersionTimeCount-1)*versionTimeSize)]...)
 		return tx.Set(append(makeKey(prefixVersionTime, changes.CollectionId), path...), updated)
 	})

@@ -20,7 +20,7 @@ func TestEachContentOfAPathHasALaterSecond(t *testing.T) {
 	var previous *pb.FileVersion
 	mtime, previousSeconds := time.Unix(-20, 0), int64(-100)
 	for sequence := range uint64(300) {
-		mtime = mtime.Add([]time.Duration{0, 0, time.Second / 3, 5 * time.Second}[random.IntN(4)])
+		mtime = mtime.Add([]time.Duration{0, 0, time.Second / 3, 9 * time.Second, -5 * time.Second}[random.IntN(5)])
 		file := newFile("a", fmt.Sprint(random.IntN(3)))
 		file.MtimeNs = mtime.UnixNano()
 		packed, err := PackChanges(newBatch(1, sequence+1, file))

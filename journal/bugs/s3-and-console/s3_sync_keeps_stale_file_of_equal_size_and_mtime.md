@@ -4,8 +4,11 @@
 
 **Cause.** Both compare only size and time, and the gateway gave the file's mtime.
 
-**Fix.** From version 5, a shard records a later second for content that replaces other content in the same second of mtime
+**Fix.** From version 5, a shard records a later second for content whose mtime is no later than the time of what it replaces
 (`index.storeVersionTimes`). S3 gives that time, also for a project that pins the version. All other files keep their exact mtime.
+
+The first fix did so only within one second. An independent test then found `s3_sync_keeps_stale_file_after_delayed_touch`: a scan ran between the edit and
+the `touch` that restored the mtime. So a path's time now never goes back.
 
 | Rejected | Reason |
 |---|---|
