@@ -4,8 +4,9 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/format/erasure"
@@ -21,7 +22,8 @@ const trailerRoomInterval = 3 * time.Second
 
 // trailerRoom caches fragment.ViewSource.HasRoomForTrailers for all disks.
 type trailerRoom struct {
-	mutex     sync.Mutex
+	// lock has weight 1. It is held during the request, so its waiters must be able to give up.
+	lock      *semaphore.Weighted
 	checkTime time.Time
 	hasRoom   bool
 }
@@ -32,8 +34,10 @@ func (s *Scrubber) mayAddTrailers(ctx context.Context) bool {
 		return false
 	}
 	room := &s.trailerRoom
-	room.mutex.Lock()
-	defer room.mutex.Unlock()
+	if room.lock.Acquire(ctx, 1) != nil {
+		return false
+	}
+	defer room.lock.Release(1)
 	if time.Since(room.checkTime) >= trailerRoomInterval {
 		if hasRoom, err := s.views.HasRoomForTrailers(ctx); err == nil {
 			room.hasRoom = hasRoom

@@ -25,6 +25,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/store/fragment"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -70,7 +71,7 @@ type Scrubber struct {
 func NewScrubber(runtime *node.Runtime, disks *disk.Set, views *fragment.ViewSource, corrector *correction.Corrector) *Scrubber {
 	s := &Scrubber{
 		disks: disks, views: views, corrector: corrector, state: runtime.State, logger: runtime.Logger,
-		interval: runtime.Config.GetScrubInterval(),
+		interval: runtime.Config.GetScrubInterval(), trailerRoom: trailerRoom{lock: semaphore.NewWeighted(1)},
 		scrubbedBytes: promauto.With(runtime.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "fedstore_store_scrubbed_bytes_total", Help: "Fragment bytes that scrubs have covered.",
 		}),
