@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -45,6 +46,8 @@ func TestRequestsInTransitAreChargedAtTheirLengthPrefix(t *testing.T) {
 	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
 	go func() { _ = server.Serve(queue) }()
 	defer server.Stop()
+	resume := sync.OnceFunc(func() { close(resumed) })
+	defer resume()
 	request := &grpc_health_v1.HealthCheckRequest{Service: strings.Repeat("s", requestBytes)}
 	results := make(chan codes.Code, admittedCount+refusedCount)
 	startCall := func(ctx context.Context, kind callerKind, resumed <-chan struct{}) {
@@ -85,7 +88,7 @@ func TestRequestsInTransitAreChargedAtTheirLengthPrefix(t *testing.T) {
 	cancelUser()
 	require.Equal(t, codes.Canceled, <-results)
 
-	close(resumed)
+	resume()
 	for range admittedCount {
 		require.Equal(t, codes.NotFound, <-results)
 	}

@@ -18,9 +18,9 @@ func TestDeclaredVersionsEndWithTheUndeclaredProtocols(t *testing.T) {
 		"h2;fedstore=5", "http/1.1;fedstore=5", "h2;fedstore=4", "http/1.1;fedstore=4", "h2;fedstore=3", "http/1.1;fedstore=3",
 		"h2;fedstore=2", "http/1.1;fedstore=2", "h2", "http/1.1",
 	}, declared)
-	for i, expectedVersion := range []uint32{4, 4, 3, 3, 2, 2, 1, 1} {
+	for i, expectedVersion := range []uint32{5, 5, 4, 4, 3, 3, 2, 2, 1, 1} {
 		protocol, actualVersion := splitVersion(declared[i])
-		require.Equal(t, declared[6+i%2], protocol)
+		require.Equal(t, declared[8+i%2], protocol)
 		require.Equal(t, expectedVersion, actualVersion)
 	}
 }

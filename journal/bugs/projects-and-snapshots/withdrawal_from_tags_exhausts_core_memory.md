@@ -10,7 +10,7 @@ tags at once.
 **Fix.** One `ItemHistory` for each project records them with their versions, and a visibility filters it. The loops over tags
 and paths report progress and end with their caller.
 
-**Cost and limits.** A read of an old tag loads the whole history of its project. The targets of removed links are still computed
-and stored for each tag.
+**Cost and limits.** A read of an old tag loads the whole history of its project. The targets of removed links are stored once,
+with one bit in each tag, but still computed for each tag.
 
 **Tests.** `TestViewsOfAProjectShareItsWithdrawals`, `withdrawal_from_tags_exhausts_core_memory.py`.

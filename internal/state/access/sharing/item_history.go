@@ -14,7 +14,7 @@ const recordBytes = 128
 // countPathRecords returns the memory that path takes, in records.
 func countPathRecords(path []byte) int { return 1 + len(path)/recordBytes }
 
-// ItemHistory holds the stages, removals and withdrawals of a project with their versions. It is immutable, and the
+// ItemHistory holds the stages, removals and withdrawals of a project with their versions. It is safe for concurrent use, and the
 // visibilities of all views that it covers share it, so their memory does not grow with tags times paths.
 type ItemHistory struct {
 	// bounds has the last item version and the last hold version that were read.
@@ -25,6 +25,7 @@ type ItemHistory struct {
 	// withdrawalsByPath has elements of withdrawals.
 	withdrawals       []withdrawalScope
 	withdrawalsByPath map[withdrawnPath][]withdrawalScope
+	orphans           *orphanTable
 	// These are 0 if no version has a removal, a link event, or a change that may have left orphans.
 	firstRemovalVersion, firstLinkVersion, firstOrphanVersion uint64
 	recordCount                                               int
@@ -46,7 +47,7 @@ func LoadItemHistory(reader kv.Reader, view View) (*ItemHistory, error) {
 // loadItemHistory reads the item changes up to bounds, and the withdrawals after firstItemVersion.
 func loadItemHistory(reader kv.Reader, bounds View, firstItemVersion uint64) (*ItemHistory, error) {
 	h := &ItemHistory{
-		bounds: bounds, stageVersions: map[uint64][]uint64{},
+		bounds: bounds, orphans: &orphanTable{}, stageVersions: map[uint64][]uint64{},
 		removalVersions: map[withdrawnPath][]uint64{}, withdrawalsByPath: map[withdrawnPath][]withdrawalScope{},
 	}
 	err := scanItemChanges(reader, bounds.ProjectID, 0, bounds.ItemVersion, func(version uint64, change *pb.ProjectItemChange) error {

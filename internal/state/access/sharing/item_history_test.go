@@ -58,3 +58,21 @@ func TestViewsOfAProjectShareItsWithdrawals(t *testing.T) {
 	require.Zero(t, state.KeyCount)
 	require.Less(t, allocatedBytes, 4096*tagCount)
 }
+
+func TestViewsShareEqualOrphansAndSeeOnlyTheirOwn(t *testing.T) {
+	history := ItemHistory{orphans: &orphanTable{}}
+	first, second, third := &Visibility{history: history}, &Visibility{history: history}, &Visibility{history: history}
+	for i := range 100 {
+		first.addRemoval(0, 1, fmt.Append(nil, "target", i), nil)
+		second.addRemoval(0, 1, fmt.Append(nil, "target", i), nil)
+	}
+	require.Equal(t, 100, history.orphans.count)
+	third.addRemoval(0, 1, []byte("target70"), [][]byte{[]byte("target70/kept")})
+	third.addRemoval(5, 1, []byte("target71"), nil)
+	require.True(t, second.IsWithdrawn(1, []byte("target70/kept")))
+	require.False(t, third.IsWithdrawn(1, []byte("target70/kept")))
+	require.True(t, third.IsWithdrawn(1, []byte("target70/other")))
+	require.False(t, third.IsWithdrawn(1, []byte("target71")))
+	require.EqualValues(t, 5, third.GetRemovalVersion(1, []byte("target71")))
+	require.Zero(t, first.GetRemovalVersion(1, []byte("target71")))
+}

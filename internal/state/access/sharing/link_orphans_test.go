@@ -100,7 +100,7 @@ func TestOrphansEqualTheReference(t *testing.T) {
 			graph.setChain(link, chain)
 		}
 		present := findNeededPaths(chains, named, removed)
-		visibility := &Visibility{withdrawals: map[withdrawnPath][]partialRemoval{}}
+		visibility := &Visibility{history: ItemHistory{orphans: &orphanTable{}}}
 		for range 4 {
 			path := choosePath(links, links, directories)
 			removed.addPath(path)

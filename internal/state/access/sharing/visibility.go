@@ -9,42 +9,34 @@ import (
 )
 
 // Visibility decides which staged items belong to one version of a project. It is immutable. Beyond its
-// history, its size grows with the number of orphans, not with the number of items.
+// history, which other views share, it takes one bit for each orphan.
 type Visibility struct {
 	history ItemHistory
 	view    View
 	// hasRemovals and hasWithdrawals tell whether those of history apply to view.
 	hasRemovals, hasWithdrawals bool
 	// orphanRemovals are the link targets that had left the project by view.
-	orphanRemovals map[withdrawnPath][]partialRemoval
+	orphanRemovals *orphanSet
 	recordCount    int
 	// HasOrphans tells that link targets may have left with their links.
 	HasOrphans bool
 	// withdrawals are the targets of withdrawn links.
-	withdrawals map[withdrawnPath][]partialRemoval
+	withdrawals *orphanSet
 	// withheldPaths is the argument of WithholdItems.
 	withheldPaths map[uint64]map[string]bool
-}
-
-// partialRemoval covers a subtree, except for what overlaps keptPaths.
-type partialRemoval struct {
-	// version is 0 for a withdrawal.
-	version   uint64
-	keptPaths pathSet
 }
 
 // addRemoval hides the orphan at path, except for keptPaths. version is 0 for a withdrawal.
 func (v *Visibility) addRemoval(version, collectionID uint64, path []byte, keptPaths [][]byte) {
 	v.recordCount += countPathRecords(path)
-	key, partial, removals := withdrawnPath{collectionID, string(path)}, partialRemoval{version: version}, v.orphanRemovals
 	for _, keptPath := range keptPaths {
-		partial.keptPaths.addPath(keptPath)
 		v.recordCount += countPathRecords(keptPath)
 	}
+	orphans := &v.orphanRemovals
 	if version == 0 {
-		removals = v.withdrawals
+		orphans = &v.withdrawals
 	}
-	removals[key] = append(removals[key], partial)
+	*orphans = (*orphans).addOrphan(v.history.orphans, version, collectionID, Orphan{Path: path, KeptPaths: keptPaths})
 }
 
 // LatestVersion makes LoadVisibility use the latest version that its reader has.
@@ -70,7 +62,6 @@ func (h *ItemHistory) LoadVisibility(reader kv.Reader, v View) (*Visibility, err
 	visibility := &Visibility{
 		history: *h, view: v, recordCount: h.recordCount,
 		hasRemovals: isReached(h.firstRemovalVersion), hasWithdrawals: slices.ContainsFunc(h.withdrawals, v.isInScope),
-		orphanRemovals: map[withdrawnPath][]partialRemoval{}, withdrawals: map[withdrawnPath][]partialRemoval{},
 	}
 	visibility.HasOrphans = isReached(h.firstOrphanVersion) || visibility.hasWithdrawals && isReached(h.firstLinkVersion)
 	if !visibility.HasOrphans {
@@ -107,7 +98,7 @@ func (v *Visibility) GetItemVersion(stageID, collectionID uint64, path []byte) u
 
 // GetRemovalVersion returns the latest version with a removal that covers path, or 0.
 func (v *Visibility) GetRemovalVersion(collectionID uint64, path []byte) uint64 {
-	if !v.hasRemovals && len(v.orphanRemovals) == 0 {
+	if !v.hasRemovals && v.orphanRemovals == nil {
 		return 0
 	}
 	var latest uint64
@@ -115,12 +106,8 @@ func (v *Visibility) GetRemovalVersion(collectionID uint64, path []byte) uint64 
 	text := string(path)
 	for ancestor := range names.WalkAncestors(path) {
 		key := withdrawnPath{collectionID, text[:len(ancestor)]}
-		latest = max(latest, findLastVersion(v.history.removalVersions[key], v.view.ItemVersion))
-		for _, partial := range v.orphanRemovals[key] {
-			if !partial.keptPaths.hasOverlap(path) {
-				latest = max(latest, partial.version)
-			}
-		}
+		orphanVersion, _ := v.orphanRemovals.findRemoval(key, path)
+		latest = max(latest, orphanVersion, findLastVersion(v.history.removalVersions[key], v.view.ItemVersion))
 	}
 	return latest
 }

@@ -90,7 +90,7 @@ func (v View) scanWithdrawalsOfAllTags(reader kv.Reader, visit func(version uint
 
 // IsWithdrawn reports whether a withdrawal covers path, or it is withheld.
 func (v *Visibility) IsWithdrawn(collectionID uint64, path []byte) bool {
-	if isWithheld := v.IsWithheld(collectionID, path); isWithheld || !v.hasWithdrawals && len(v.withdrawals) == 0 {
+	if isWithheld := v.IsWithheld(collectionID, path); isWithheld || !v.hasWithdrawals && v.withdrawals == nil {
 		return isWithheld
 	}
 	text := string(path)
@@ -99,10 +99,8 @@ func (v *Visibility) IsWithdrawn(collectionID uint64, path []byte) bool {
 		if v.hasWithdrawals && slices.ContainsFunc(v.history.withdrawalsByPath[key], v.view.isInScope) {
 			return true
 		}
-		for _, withdrawal := range v.withdrawals[key] {
-			if !withdrawal.keptPaths.hasOverlap(path) {
-				return true
-			}
+		if _, isOrphan := v.withdrawals.findRemoval(key, path); isOrphan {
+			return true
 		}
 	}
 	return false
