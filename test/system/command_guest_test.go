@@ -80,7 +80,7 @@ func (w *world) newGuest(user, project, tag string) *operation {
 			w.guestLinks[guest] = link
 		}
 		s[guest] = isSet
-		return max(s.requireVersion4(), s.requireCreator(guest), s.requireGuestPolicies(guest))
+		return max(s.requireVersion4(), s.requireCreator(guest), s.requireGuestPolicies(guest), mayFailIf(s.reliesOnProjectOwner(guest)))
 	}
 	o.buildOpposite = func() *operation { return w.newTagDeletion(w.getOwner(project), project, tag) }
 	return o
@@ -125,6 +125,16 @@ func (s state) requireGuestPolicies(guest fact) verdict {
 		result = max(result, isAllowed)
 	}
 	return result
+}
+
+// reliesOnProjectOwner reports whether only the default of the project's owner may allow guest for a collection. That needs
+// a project that was created under version 5 and never transferred, which the model does not record.
+func (s state) reliesOnProjectOwner(guest fact) bool {
+	_, creator, _ := strings.Cut(guest.detail, " ")
+	return slices.ContainsFunc(collections, func(collection string) bool {
+		owner := s[newFact(kindOwner, collection)]
+		return owner != creator && owner == s[newFact(kindOwner, guest.name)] && s[newFact(kindGuestPolicy, collection)] != "allow"
+	})
 }
 
 // endGuests follows each operation. A guest that has lost its tag or its creator's right never returns.

@@ -140,8 +140,15 @@ func (m *mutation) checkGrant(access *Access, grant, previous *pb.Grant) error {
 		}
 	}
 	// A manager cannot appoint one who manages for longer than before, and for longer than the manager does.
-	isLonger := getGrantedRole(grant) == RoleManager && isSooner(access.managerExpiresNanos, grant.ExpiresNs)
-	if m.entry.Version >= version.V2 && isLonger && (previous == nil || isNarrower(previous, grant)) {
+	isLonger := isSooner(access.managerExpiresNanos, grant.ExpiresNs) && (previous == nil || isNarrower(previous, grant))
+	appointsManager := isManagerGrant(grant)
+	if isLonger && !appointsManager && access.Group != nil && m.entry.Version >= version.V5 {
+		var err error
+		if appointsManager, err = isManagerAfter(m.tx, access.Group, access.managerExpiresNanos); err != nil {
+			return err
+		}
+	}
+	if m.entry.Version >= version.V2 && isLonger && appointsManager {
 		return errcode.New(errcode.Denied, "the grant of %s on %s %q expires at %s, so it cannot appoint a manager "+
 			"for longer: give the grant of %s that expiry or an earlier one",
 			access.User, access.GetKind(), access.Name, formatExpiry(access.managerExpiresNanos), grant.User)

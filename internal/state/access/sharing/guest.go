@@ -68,7 +68,8 @@ func (m *mutation) addGuest(request *pb.Grant) (*pb.SharingResult, error) {
 		return nil, err
 	}
 	guest.Creator, guest.LogIndex, guest.AuthorityHash = m.command.Actor, m.entry.Index, hashAuthority(registry, m.command.Actor.Site)
-	if err := cmp.Or(m.checkGrant(access, grant, nil), checkGuestPolicies(m.tx, access.Project, guest)); err != nil {
+	trustsManagers := m.entry.Version < version.V5 || hasOriginalOwner(access.Project)
+	if err := cmp.Or(m.checkGrant(access, grant, nil), checkGuestPolicies(m.tx, access.Project, guest, trustsManagers)); err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(m.tx.Set(guestKey, binary.BigEndian.AppendUint64(nil, access.GetID())), m.storeGrant(access, grant)); err != nil {
@@ -136,7 +137,7 @@ func GetGuestAccess(reader kv.Reader, site, guestName string) (*Access, *pb.Gran
 	if _, err := membership.GetUser(reader, names.ToGuestUserName(guestName)+"@"+site); errcode.Get(err) != errcode.NotFound {
 		return nil, nil, cmp.Or(err, ErrUnknownGuest)
 	}
-	if err := checkGuestPolicies(reader, access.Project, grant.Guest); errcode.IsRefusal(err) {
+	if err := checkGuestPolicies(reader, access.Project, grant.Guest, true); errcode.IsRefusal(err) {
 		return nil, nil, errcode.New(errcode.Denied, "an owner or a site of these files does not allow guests")
 	} else if err != nil {
 		return nil, nil, err

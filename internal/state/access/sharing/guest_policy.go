@@ -62,9 +62,14 @@ func (m *mutation) setCollectionGuestPolicy(policy pb.GuestPolicy) (*pb.SharingR
 	return &pb.SharingResult{}, m.appendHistory(collection.Id, record)
 }
 
+// hasOriginalOwner reports whether project was created under version.V5 or later, and has never been transferred. Only
+// then has its owner chosen its managers in the knowledge that they can create guests: a transfer needs no acceptance.
+func hasOriginalOwner(project *pb.Project) bool { return project.OwnerStartIndex == project.Id }
+
 // checkGuestPolicies returns errcode.Denied unless the site of guest allows guests, and so do each collection of its
-// tag, the site of that collection's owner and the site of its agent.
-func checkGuestPolicies(reader kv.Reader, project *pb.Project, guest *pb.Guest) error {
+// tag, the site of that collection's owner and the site of its agent. With trustsManagers, the collections of the owner
+// of project allow them by default.
+func checkGuestPolicies(reader kv.Reader, project *pb.Project, guest *pb.Guest, trustsManagers bool) error {
 	sites := []string{guest.Creator.Site}
 	for _, id := range guest.CollectionIds {
 		collection, err := GetCollection(reader, id)
@@ -73,7 +78,7 @@ func checkGuestPolicies(reader kv.Reader, project *pb.Project, guest *pb.Guest) 
 			return err
 		}
 		// A contributor has agreed to the project's grants within the federation, and not to readers outside it.
-		isOwn := collection.Owner == project.Owner || collection.Owner == getCreator(guest)
+		isOwn := trustsManagers && collection.Owner == project.Owner || collection.Owner == getCreator(guest)
 		if policy == pb.GuestPolicy_GUEST_POLICY_FORBIDDEN || policy == pb.GuestPolicy_GUEST_POLICY_DEFAULT && !isOwn {
 			return errcode.New(errcode.Denied, "tag %q has files of collection %q, whose owner %s must first run "+
 				"'fedstore guest allow %[2]s'", guest.Tag, collection.Name, collection.Owner)

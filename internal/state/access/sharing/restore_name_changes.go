@@ -233,6 +233,9 @@ func (n *NameMerger) repeatProjectTransfer(change *pb.NameChange) error {
 	if project == nil || project.Deleted || change.NewOwner == "" {
 		return err
 	}
+	if hasOriginalOwner(project) {
+		project.OwnerStartIndex = 0 // Unknown, as in a project of an earlier version.
+	}
 	m := n.newMutation(change)
 	err = errors.Join(m.deleteGrant(&Access{Name: project.Name, Project: project}, change.NewOwner),
 		n.moveName(project.Name, &project.Owner, change.NewOwner))
