@@ -1602,8 +1602,10 @@ type FetchPage struct {
 	// The collection may have lost an entry since the first page, so the listing may have neither path of a renamed file.
 	// Such a page may have no entry.
 	MayMissRenames bool `protobuf:"varint,520,opt,name=may_miss_renames,json=mayMissRenames,proto3" json:"may_miss_renames,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In the first page: files and subtrees that the origin may have, also under another name, although the listing lacks them.
+	UnconfirmedPaths [][]byte `protobuf:"bytes,521,rep,name=unconfirmed_paths,json=unconfirmedPaths,proto3" json:"unconfirmed_paths,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FetchPage) Reset() {
@@ -1683,6 +1685,13 @@ func (x *FetchPage) GetMayMissRenames() bool {
 		return x.MayMissRenames
 	}
 	return false
+}
+
+func (x *FetchPage) GetUnconfirmedPaths() [][]byte {
+	if x != nil {
+		return x.UnconfirmedPaths
+	}
+	return nil
 }
 
 // TotalsRequest selects files or subtrees of a name, as ListRequest does.
@@ -2707,7 +2716,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x0fchecks_unstable\x18\xc0\x02 \x01(\bR\x0echecksUnstable\x125\n" +
 	"\x16requires_scanned_index\x18\x88\x04 \x01(\bR\x14requiresScannedIndex\x12/\n" +
 	"\x13includes_copy_state\x18\xb0\x04 \x01(\bR\x11includesCopyStateB\x0e\n" +
-	"\f_snapshot_id\"\xfa\x02\n" +
+	"\f_snapshot_id\"\xa8\x03\n" +
 	"\tFetchPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.fedstore.v1.EntryR\aentries\x129\n" +
 	"\vcollections\x18\x02 \x03(\v2\x17.fedstore.v1.CollectionR\vcollections\x12-\n" +
@@ -2715,7 +2724,8 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\tkey_epoch\x18\x04 \x01(\v2\x15.fedstore.v1.KeyEpochR\bkeyEpoch\x12?\n" +
 	"\x10other_key_epochs\x18\x05 \x03(\v2\x15.fedstore.v1.KeyEpochR\x0eotherKeyEpochs\x125\n" +
 	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\x12)\n" +
-	"\x10may_miss_renames\x18\x88\x04 \x01(\bR\x0emayMissRenames\"\xab\x02\n" +
+	"\x10may_miss_renames\x18\x88\x04 \x01(\bR\x0emayMissRenames\x12,\n" +
+	"\x11unconfirmed_paths\x18\x89\x04 \x03(\fR\x10unconfirmedPaths\"\xab\x02\n" +
 	"\rTotalsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12:\n" +

@@ -353,11 +353,13 @@ func (x *IndexPublisherState) GetIncarnations() map[uint64]uint64 {
 }
 
 type IndexIncarnation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CollectionId  uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	PublisherId   uint64                 `protobuf:"varint,3,opt,name=publisher_id,json=publisherId,proto3" json:"publisher_id,omitempty"`
-	MoveCount     uint64                 `protobuf:"varint,4,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	Incarnation  uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	PublisherId  uint64                 `protobuf:"varint,3,opt,name=publisher_id,json=publisherId,proto3" json:"publisher_id,omitempty"`
+	MoveCount    uint64                 `protobuf:"varint,4,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
+	// Paths with an archived version, whose last hashes the shard stores first.
+	ReplacedPaths [][]byte `protobuf:"bytes,521,rep,name=replaced_paths,json=replacedPaths,proto3" json:"replaced_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +422,13 @@ func (x *IndexIncarnation) GetMoveCount() uint64 {
 	return 0
 }
 
+func (x *IndexIncarnation) GetReplacedPaths() [][]byte {
+	if x != nil {
+		return x.ReplacedPaths
+	}
+	return nil
+}
+
 type IndexChanges struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	PublisherId  uint64                 `protobuf:"varint,1,opt,name=publisher_id,json=publisherId,proto3" json:"publisher_id,omitempty"`
@@ -434,8 +443,10 @@ type IndexChanges struct {
 	// The ascending indexes of the changes whose paths have an archived version. The shard remembers their last hashes.
 	ArchivedChangeIndexes []uint32  `protobuf:"varint,500,rep,packed,name=archived_change_indexes,json=archivedChangeIndexes,proto3" json:"archived_change_indexes,omitempty"`
 	ScanPhase             ScanPhase `protobuf:"varint,520,opt,name=scan_phase,json=scanPhase,proto3,enum=fedstore.v1.ScanPhase" json:"scan_phase,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// That of ChangeBatch.
+	SkippedPaths  [][]byte `protobuf:"bytes,521,rep,name=skipped_paths,json=skippedPaths,proto3" json:"skipped_paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IndexChanges) Reset() {
@@ -536,6 +547,13 @@ func (x *IndexChanges) GetScanPhase() ScanPhase {
 		return x.ScanPhase
 	}
 	return ScanPhase_SCAN_PHASE_NONE
+}
+
+func (x *IndexChanges) GetSkippedPaths() [][]byte {
+	if x != nil {
+		return x.SkippedPaths
+	}
+	return nil
 }
 
 // IndexRun selects the entries within prefix whose paths are in [start, end).
@@ -1163,13 +1181,14 @@ const file_fedstore_v1_index_proto_rawDesc = "" +
 	"\fincarnations\x18\x04 \x03(\v22.fedstore.v1.IndexPublisherState.IncarnationsEntryR\fincarnations\x1a?\n" +
 	"\x11IncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa1\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcf\x01\n" +
 	"\x10IndexIncarnation\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12!\n" +
 	"\fpublisher_id\x18\x03 \x01(\x04R\vpublisherId\x12#\n" +
 	"\n" +
-	"move_count\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x04R\tmoveCount\"\xb6\x03\n" +
+	"move_count\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x04R\tmoveCount\x12,\n" +
+	"\x0ereplaced_paths\x18\x89\x04 \x03(\fB\x04\x88\xb5\x18\x05R\rreplacedPaths\"\xe2\x03\n" +
 	"\fIndexChanges\x12!\n" +
 	"\fpublisher_id\x18\x01 \x01(\x04R\vpublisherId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1182,7 +1201,8 @@ const file_fedstore_v1_index_proto_rawDesc = "" +
 	"move_count\x18( \x01(\x04B\x04\x88\xb5\x18\x04R\tmoveCount\x12=\n" +
 	"\x17archived_change_indexes\x18\xf4\x03 \x03(\rB\x04\x88\xb5\x18\x05R\x15archivedChangeIndexes\x12<\n" +
 	"\n" +
-	"scan_phase\x18\x88\x04 \x01(\x0e2\x16.fedstore.v1.ScanPhaseB\x04\x88\xb5\x18\x05R\tscanPhase\"x\n" +
+	"scan_phase\x18\x88\x04 \x01(\x0e2\x16.fedstore.v1.ScanPhaseB\x04\x88\xb5\x18\x05R\tscanPhase\x12*\n" +
+	"\rskipped_paths\x18\x89\x04 \x03(\fB\x04\x88\xb5\x18\x05R\fskippedPaths\"x\n" +
 	"\bIndexRun\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +

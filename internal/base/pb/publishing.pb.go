@@ -343,7 +343,9 @@ type ChangeBatch struct {
 	// made. A core that has applied it needs no read of its own.
 	ConfirmedAccessIndex uint64 `protobuf:"varint,90,opt,name=confirmed_access_index,json=confirmedAccessIndex,proto3" json:"confirmed_access_index,omitempty"`
 	// Agents before federation version 5 omit it, and each of their batches counts as SCAN_PHASE_COMPLETE.
-	ScanPhase     *ScanPhase `protobuf:"varint,520,opt,name=scan_phase,json=scanPhase,proto3,enum=fedstore.v1.ScanPhase,oneof" json:"scan_phase,omitempty"`
+	ScanPhase *ScanPhase `protobuf:"varint,520,opt,name=scan_phase,json=scanPhase,proto3,enum=fedstore.v1.ScanPhase,oneof" json:"scan_phase,omitempty"`
+	// With SCAN_PHASE_COMPLETE: at most 128 files and subtrees that have every path that the scan could not index.
+	SkippedPaths  [][]byte `protobuf:"bytes,521,rep,name=skipped_paths,json=skippedPaths,proto3" json:"skipped_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +450,13 @@ func (x *ChangeBatch) GetScanPhase() ScanPhase {
 	return ScanPhase_SCAN_PHASE_NONE
 }
 
+func (x *ChangeBatch) GetSkippedPaths() [][]byte {
+	if x != nil {
+		return x.SkippedPaths
+	}
+	return nil
+}
+
 type ChangeAcknowledgement struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -542,7 +551,7 @@ const file_fedstore_v1_publishing_proto_rawDesc = "" +
 	"\x14registration_indexes\x18\a \x03(\v28.fedstore.v1.BeginEpochResponse.RegistrationIndexesEntryR\x13registrationIndexes\x1aF\n" +
 	"\x18RegistrationIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xce\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf4\x03\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
@@ -555,7 +564,8 @@ const file_fedstore_v1_publishing_proto_rawDesc = "" +
 	"move_count\x18( \x01(\x04R\tmoveCount\x124\n" +
 	"\x16confirmed_access_index\x18Z \x01(\x04R\x14confirmedAccessIndex\x12;\n" +
 	"\n" +
-	"scan_phase\x18\x88\x04 \x01(\x0e2\x16.fedstore.v1.ScanPhaseH\x01R\tscanPhase\x88\x01\x01B\x0e\n" +
+	"scan_phase\x18\x88\x04 \x01(\x0e2\x16.fedstore.v1.ScanPhaseH\x01R\tscanPhase\x88\x01\x01\x12$\n" +
+	"\rskipped_paths\x18\x89\x04 \x03(\fR\fskippedPathsB\x0e\n" +
 	"\f_incarnationB\r\n" +
 	"\v_scan_phase\"\x89\x01\n" +
 	"\x15ChangeAcknowledgement\x12\x1a\n" +

@@ -1123,7 +1123,9 @@ type ArchiveVersionsCommand struct {
 	// Without collection_id. An entry of type PARENT_DIRECTORY records the mode and mtime of an ancestor.
 	Files []*FileVersion `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
 	// The snapshot that has the entries. Of conflicting archived entries, that of the later snapshot is shown.
-	SnapshotId    uint64 `protobuf:"varint,2,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	SnapshotId uint64 `protobuf:"varint,2,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	// The entries are targets of symbolic links. They are held, but leave the tree with their originals.
+	IsUnlisted    bool `protobuf:"varint,521,opt,name=is_unlisted,json=isUnlisted,proto3" json:"is_unlisted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1170,6 +1172,13 @@ func (x *ArchiveVersionsCommand) GetSnapshotId() uint64 {
 		return x.SnapshotId
 	}
 	return 0
+}
+
+func (x *ArchiveVersionsCommand) GetIsUnlisted() bool {
+	if x != nil {
+		return x.IsUnlisted
+	}
+	return false
 }
 
 type FinishSweepCommand struct {
@@ -2419,11 +2428,13 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\x17MarkProjectItemsCommand\x12.\n" +
 	"\x05files\x18\x01 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12(\n" +
 	"\x10has_project_item\x18\x02 \x01(\bR\x0ehasProjectItem\x12.\n" +
-	"\x13retention_period_ns\x18\x03 \x01(\x03R\x11retentionPeriodNs\"i\n" +
+	"\x13retention_period_ns\x18\x03 \x01(\x03R\x11retentionPeriodNs\"\x91\x01\n" +
 	"\x16ArchiveVersionsCommand\x12.\n" +
 	"\x05files\x18\x01 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12\x1f\n" +
 	"\vsnapshot_id\x18\x02 \x01(\x04R\n" +
-	"snapshotId\"\xa5\x01\n" +
+	"snapshotId\x12&\n" +
+	"\vis_unlisted\x18\x89\x04 \x01(\bB\x04\x88\xb5\x18\x05R\n" +
+	"isUnlisted\"\xa5\x01\n" +
 	"\x12FinishSweepCommand\x12\x1f\n" +
 	"\vbegin_index\x18\x01 \x01(\x04R\n" +
 	"beginIndex\x12\"\n" +
