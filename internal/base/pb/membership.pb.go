@@ -56,6 +56,7 @@ type MembershipCommand struct {
 	// fails if it is below the active one.
 	DeclaredVersion uint32 `protobuf:"varint,21,opt,name=declared_version,json=declaredVersion,proto3" json:"declared_version,omitempty"`
 	// For complete_leave: the version of the registry for which the proposer checked the site's fragments, or 0.
+	// For update_site, from version 5: the same for the key shares.
 	CheckedRegistryVersion uint64 `protobuf:"varint,60,opt,name=checked_registry_version,json=checkedRegistryVersion,proto3" json:"checked_registry_version,omitempty"`
 	// For declare_site_lost: a majority of the voters cannot reach the site, which is away.
 	IsSiteSilent bool `protobuf:"varint,70,opt,name=is_site_silent,json=isSiteSilent,proto3" json:"is_site_silent,omitempty"`

@@ -54,6 +54,7 @@ func (s *service) listHeldKeys(registry *pb.SiteRegistry, site string) (keyepoch
 // checkFirstGatewayChange refuses to give up a working share that a key needs to survive two site losses, while a holder
 // that every resharing waits for is silent.
 func (s *service) checkFirstGatewayChange(ctx context.Context, registry *pb.SiteRegistry, site string) error {
+	s.runtime.Trust.Update(registry)
 	keys, err := s.listHeldKeys(registry, site)
 	for _, key := range keys {
 		holders := keyepoch.ListRemainingHolders(key, registry)

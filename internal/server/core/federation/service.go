@@ -280,6 +280,7 @@ func (s *service) UpdateSite(ctx context.Context, request *pb.UpdateSiteRequest)
 	if err := validateAddresses(addresses); err != nil {
 		return nil, err
 	}
+	command := &pb.MembershipCommand{Command: &pb.MembershipCommand_UpdateSite{UpdateSite: request}}
 	if len(addresses) > 0 && request.Site == admin.Site { // Apply refuses a change of another site.
 		registry, err := s.getCurrentRegistry(ctx)
 		site := membership.FindSite(registry, admin.Site)
@@ -288,6 +289,9 @@ func (s *service) UpdateSite(ctx context.Context, request *pb.UpdateSiteRequest)
 		}
 		if err == nil && len(request.GatewayAddresses) > 0 && slices.Index(site.GetGatewayAddresses(), request.GatewayAddresses[0]) != 0 {
 			err = s.checkFirstGatewayChange(ctx, registry, admin.Site)
+			if registry.FederationVersion >= version.V5 {
+				command.CheckedRegistryVersion = registry.Version
+			}
 		}
 		if err != nil {
 			return nil, err
@@ -295,7 +299,7 @@ func (s *service) UpdateSite(ctx context.Context, request *pb.UpdateSiteRequest)
 	}
 	setsFirstGateway := len(request.GatewayAddresses) > 0 && !request.IsAddingGateway
 	request.IsAddingGateway = false
-	registry, err := proposeAs(ctx, s, principal.RoleAdmin, &pb.MembershipCommand{Command: &pb.MembershipCommand_UpdateSite{UpdateSite: request}}, &pb.SiteRegistry{})
+	registry, err := proposeAs(ctx, s, principal.RoleAdmin, command, &pb.SiteRegistry{})
 	if err == nil && setsFirstGateway {
 		err = s.waitForShares(ctx, registry, admin.Site)
 	}

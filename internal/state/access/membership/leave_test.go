@@ -142,3 +142,17 @@ func TestOnlyATopologyChangeInvalidatesACheckedDeparture(t *testing.T) {
 	require.Zero(t, f.completeLeave("g", checkedVersion))
 	require.Equal(t, errcode.Conflict, f.completeLeave("f", checkedVersion))
 }
+
+func TestGatewayChangeNeedsTheCheckedRegistry(t *testing.T) {
+	f := newApprovalFixture(t)
+	f.entry.Version = version.V5
+	setGateway := func(site string, checkedVersion uint64) errcode.Code {
+		return f.applyCommand(site, &pb.MembershipCommand{CheckedRegistryVersion: checkedVersion, Command: &pb.MembershipCommand_UpdateSite{
+			UpdateSite: &pb.UpdateSiteRequest{Site: site, GatewayAddresses: []string{site + ".example:7501"}},
+		}})
+	}
+	require.Zero(t, setGateway("a", 0))
+	checkedVersion := f.entry.Index
+	require.Zero(t, setGateway("b", checkedVersion))
+	require.Equal(t, errcode.Unavailable, setGateway("c", checkedVersion))
+}

@@ -141,7 +141,7 @@ func (t *transaction) executeCommand(command *pb.MembershipCommand) (_ proto.Mes
 	case *pb.MembershipCommand_ApproveSite:
 		return t.approveSite(command.ApproveSite)
 	case *pb.MembershipCommand_UpdateSite:
-		return t.updateSite(command.UpdateSite)
+		return t.updateSite(command.UpdateSite, checkedVersion)
 	case *pb.MembershipCommand_BookAbsence:
 		return t.bookAbsence(command.BookAbsence, unrepairedSites)
 	case *pb.MembershipCommand_ResumeSite:

@@ -89,10 +89,13 @@ func (t *transaction) refreshState(site *pb.Site) (*pb.SiteRegistry, error) {
 	return t.changeState(site, state)
 }
 
-func (t *transaction) updateSite(request *pb.UpdateSiteRequest) (*pb.SiteRegistry, error) {
+func (t *transaction) updateSite(request *pb.UpdateSiteRequest, checkedVersion uint64) (*pb.SiteRegistry, error) {
 	site, err := t.getOwnSite(request.Site)
 	if err != nil {
 		return nil, err
+	}
+	if t.entry.Version >= version.V5 && checkedVersion != 0 && checkedVersion != t.registry.Version {
+		return nil, errcode.New(errcode.Unavailable, "the site registry has changed since the key shares were checked; repeat the command")
 	}
 	if request.PledgeBytes != nil {
 		site.PledgeBytes = *request.PledgeBytes
