@@ -6,7 +6,8 @@
 
 **Cause.** After 1 s without a reply, the gateway checked its cached registry. From reading, a core that was cut off also answered with a stale one.
 
-**Fix.** The request waits for a registry that is at most 1.5 s stale, from any core, and fails without one. An administrator's console accepts a stale one, since it reads no file.
+**Fix.** The request waits for a registry that is at most 1.5 s stale, from any core, and fails without one. The status pages accept a stale one, since they show no file
+and explain the outage. A first attempt exempted only administrators, and waited 30 s; two tests of the console during outages failed.
 
 **Cost.** Without a majority of cores, S3 and a user's console refuse listings too.
 

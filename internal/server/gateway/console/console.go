@@ -168,7 +168,7 @@ func (c *Console) requireSession(serve handler) http.HandlerFunc {
 		if err == nil {
 			defer viewer.Release()
 			// Some pages make no call that a core could refuse.
-			err = cmp.Or(viewer.VerifyGateway(request.Context()), viewer.VerifyNotRevoked())
+			err = cmp.Or(viewer.VerifyGateway(request.Context(), e.showsOnlyStatus()), viewer.VerifyNotRevoked())
 		}
 		if err == nil {
 			err = serve(request.Context(), e)
@@ -178,6 +178,11 @@ func (c *Console) requireSession(serve handler) http.HandlerFunc {
 			c.renderPage(response, status, "error", page{Title: http.StatusText(status), Viewer: principal, Content: e.explainError(err)})
 		}
 	}
+}
+
+// showsOnlyStatus reports whether the page has no file or name, and is needed during an outage.
+func (e *exchange) showsOnlyStatus() bool {
+	return e.viewer.Profile.Principal.Role == principal.RoleAdmin || e.request.URL.Path == PathPrefix+"/sites"
 }
 
 func (e *exchange) newPage(title string, content any) page {

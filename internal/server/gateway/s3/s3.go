@@ -109,7 +109,7 @@ func (h *Handler) serveRequest(response http.ResponseWriter, request *http.Reque
 		return err
 	}
 	defer c.user.Release()
-	if err := c.user.VerifyGateway(request.Context()); err != nil {
+	if err := c.user.VerifyGateway(request.Context(), false); err != nil {
 		return err
 	}
 	c.target = parseTarget(request)

@@ -35,6 +35,8 @@ const (
 	// A gateway serves for at most the sum of these two after its revocation. A connected core stays below maxCoreStaleness.
 	maxRegistryAge   = 500 * time.Millisecond
 	maxCoreStaleness = 1500 * time.Millisecond
+	// registryTimeout spans an election, or the failover from a hung core.
+	registryTimeout = 8 * time.Second
 	// afterAllPaths makes a listing nearly empty.
 	afterAllPaths = "\xff\xff"
 )
@@ -122,21 +124,21 @@ func (c *Client) VerifyNotRevoked() error {
 
 // VerifyGateway returns errcode.Denied if the gateway itself is revoked. The cores cannot tell, because it calls
 // them as the user. It asks for the registry as the user too, since they refuse a revoked gateway.
-// It fails too if no core can tell.
-func (c *Client) VerifyGateway(ctx context.Context) error {
+// It fails too if no core can tell, or, unless acceptsStaleCore is set, if none is in contact with a majority.
+func (c *Client) VerifyGateway(ctx context.Context, acceptsStaleCore bool) error {
 	var refreshErr error
 	if last := c.pool.refreshTime.Load(); last == nil || time.Since(*last) > maxRegistryAge {
-		refreshErr = c.refreshRegistry(ctx)
+		refreshErr = c.refreshRegistry(ctx, acceptsStaleCore)
 	}
 	return cmp.Or(principal.VerifyNotRevoked(c.Profile.Trust.GetSite(c.pool.gateway.Site), c.pool.gateway), refreshErr)
 }
 
-func (c *Client) refreshRegistry(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
+func (c *Client) refreshRegistry(ctx context.Context, acceptsStaleCore bool) error {
+	ctx, cancel := context.WithTimeout(ctx, registryTimeout)
 	defer cancel()
 	startTime, request := time.Now(), &pb.GetDirectoryRequest{MaxStalenessNs: int64(maxCoreStaleness)}
-	if c.Profile.Principal.Role == principal.RoleAdmin {
-		request.MaxStalenessNs = 0 // An administrator reads no file, and needs the status page during an outage.
+	if acceptsStaleCore {
+		request.MaxStalenessNs = 0
 	}
 	registry, err := pb.NewMembershipClient(c.Profile.Core).GetDirectory(ctx, request)
 	if errcode.IsRefusal(err) {
@@ -144,7 +146,7 @@ func (c *Client) refreshRegistry(ctx context.Context) error {
 	} else if err != nil {
 		return errcode.New(errcode.Unavailable, "the gateway cannot verify that it is not revoked: %v", err)
 	}
-	if c.Profile.Trust.Update(registry); request.MaxStalenessNs > 0 {
+	if c.Profile.Trust.Update(registry); !acceptsStaleCore {
 		c.pool.refreshTime.Store(&startTime)
 	}
 	return nil

@@ -43,18 +43,18 @@ func TestGatewayServesNoUserWithoutARecentRegistry(t *testing.T) {
 				return profile.New(credentials, federation.Trust, transport.Proxy{})
 			})
 			defer clients.Close()
-			verifyGateway := func(role principal.Role) error {
-				caller, err := clients.Acquire(principal.Principal{Site: "site01", Role: role, Name: "alice"})
+			verifyGateway := func(acceptsStaleCore bool) error {
+				caller, err := clients.Acquire(principal.Principal{Site: "site01", Role: principal.RoleUser, Name: "alice"})
 				require.NoError(t, err)
 				defer caller.Release()
 				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 				defer cancel()
-				return caller.VerifyGateway(ctx)
+				return caller.VerifyGateway(ctx, acceptsStaleCore)
 			}
 			if !isHung {
-				require.NoError(t, verifyGateway(principal.RoleAdmin))
+				require.NoError(t, verifyGateway(true))
 			}
-			err := verifyGateway(principal.RoleUser)
+			err := verifyGateway(false)
 			require.Error(t, err)
 			require.Equal(t, errcode.Unavailable, errcode.Get(err))
 		})
