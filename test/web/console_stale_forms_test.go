@@ -121,6 +121,6 @@ func TestSelectionFormRefusesAFileThatArrivesWithAnOldMtime(t *testing.T) {
 		require.NoError(f.t, os.Rename(filepath.Join(f.root, "moved"), filepath.Join(f.root, "raw/moved")))
 		selection.getForm("Add files").submitFields(http.StatusOK, "project", selection.getOption("study"))
 		require.Contains(f.t, f.runCommand("ls", "-r", "study:"), "raw/moved")
-		f.t.Skip("expected failure: the form shares a file that was moved into its directory after the listing")
 	})
+	t.Skip("expected failure: the form shares a file that was moved into its directory after the listing")
 }
