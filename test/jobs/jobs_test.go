@@ -54,7 +54,11 @@ func TestDetachedJobKeepsItsLimitAndResumesAfterFailures(t *testing.T) {
 }
 
 func TestJobEndsAsItsProtectWouldHave(t *testing.T) {
-	runFixture(t, newSmallFiles(), func(f *fixture) {
+	topology := sim.NewTopology(5)
+	for i := range topology.Sites {
+		topology.Sites[i].Pledge = "4MiB"
+	}
+	runTopologyFixture(t, topology, newSmallFiles(), func(f *fixture) {
 		jobID := f.startFailingJob("excluded")
 		unknown := f.runCommand(3, "job", "wait", jobID)
 		require.Contains(f.t, string(unknown.Stderr), "does not exist")
@@ -82,6 +86,11 @@ func TestJobEndsAsItsProtectWouldHave(t *testing.T) {
 		} {
 			f.runCommand(2, arguments...)
 		}
+
+		f.writeFile("exceeds-pledges", simtest.GenerateBytes(1, 20<<20))
+		jobID = f.startJob("data:exceeds-pledges", "--detach")
+		f.runCommand(6, "job", "wait", jobID)
+		require.Equal(f.t, "failed", f.getJob(jobID).State)
 	})
 }
 

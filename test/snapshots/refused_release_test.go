@@ -2,7 +2,6 @@ package snapshots
 
 import (
 	"bytes"
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,12 +28,7 @@ func TestUnprotectThatReleasesNoFileOfAProjectDoesNotFailItsProtect(t *testing.T
 	running := c.NewCommand(t.Context(), c.GetUserProfile(ownerSite), "protect", "study:", "--retain-until", retainUntil)
 	running.Stdout, running.Stderr = &output, &output
 	require.NoError(t, running.Start())
-	simtest.WaitUntil(t, func() error {
-		if !c.getCopyStatus("early:table").isKept() {
-			return errors.New("early:table has no copy")
-		}
-		return nil
-	})
+	c.waitForUnverifiedCopy("early:table")
 	c.runCommand(3, "unprotect", "late:retained")
 	c.runCommand(0, "unprotect", "late:raw/scratch")
 	require.NoError(t, c.SetLinkRate(ownerSite, 1000))

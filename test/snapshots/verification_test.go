@@ -17,13 +17,23 @@ type copyStatus struct {
 	RetainUntil         string `json:"retain_until"`
 }
 
-// isKept reports whether the copy is not released, whether or not its protect has finished.
-func (s copyStatus) isKept() bool { return s.Durable || s.Unverified }
-
 func (c *collection) getCopyStatus(operand string) (status copyStatus) {
 	c.t.Helper()
 	require.NoError(c.t, c.runCommand(0, "stat", operand, "--json").DecodeJSON(&status))
 	return status
+}
+
+// waitForUnverifiedCopy returns once a protect that is still running has committed the copy of operand.
+func (c *collection) waitForUnverifiedCopy(operand string) {
+	c.t.Helper()
+	var status copyStatus
+	simtest.WaitUntil(c.t, func() error {
+		if status = c.getCopyStatus(operand); status == (copyStatus{}) {
+			return errors.New(operand + " has no copy")
+		}
+		return nil
+	})
+	require.Equal(c.t, copyStatus{Unverified: true}, status, operand)
 }
 
 // addToProject publishes a collection with one file, "table", and adds that to project.
@@ -55,12 +65,7 @@ func TestSavedFilesSurviveTwoLossesBesidesAStoreThatFailedBeforeTheExit(t *testi
 	running := c.NewCommand(t.Context(), c.GetUserProfile(ownerSite), "protect", "running:")
 	running.Stdout, running.Stderr = &output, &output
 	require.NoError(t, running.Start())
-	simtest.WaitUntil(t, func() error {
-		if !c.getCopyStatus("early:table").isKept() {
-			return errors.New("early:table has no copy")
-		}
-		return nil
-	})
+	c.waitForUnverifiedCopy("early:table")
 	require.NoError(t, c.KillTarget(t.Context(), "site05-store"))
 	require.NoError(t, c.SetLinkRate(ownerSite, 1000))
 	linked.protectPath(0, "duplicate")
@@ -87,7 +92,7 @@ func TestSavedFilesSurviveTwoLossesBesidesAStoreThatFailedBeforeTheExit(t *testi
 	c.runCommand(0, "project", "add", "running", "early:added")
 	_, err = c.RunCommand(t.Context(), c.GetUserProfile(ownerSite), "protect", "running:", "--timeout", "3s")
 	require.Error(t, err, "two stores are left")
-	require.True(t, c.getCopyStatus("late:table").isKept(), "the release is cancelled before any upload")
+	require.Equal(t, copyStatus{Unverified: true}, c.getCopyStatus("late:table"), "the release is cancelled before any upload")
 }
 
 func TestFailedProtectCancelsReleasesAndSetsNoRetention(t *testing.T) {
@@ -104,7 +109,7 @@ func TestFailedProtectCancelsReleasesAndSetsNoRetention(t *testing.T) {
 	require.NoError(t, os.Link(large.getPath("table"), survey.getPath("very-large")))
 	c.runCommand(0, "unprotect", "survey:table")
 	c.runCommand(6, "protect", "study:", "--region", "unknown")
-	require.False(t, c.getCopyStatus("survey:table").isKept(), "a refused region cancels no release")
+	require.Equal(t, copyStatus{}, c.getCopyStatus("survey:table"), "a refused region cancels no release")
 	for _, operand := range []string{"survey:", "study:"} {
 		for range 2 { // The second protect finds a copy that is not released.
 			c.runCommand(6, "protect", operand, "--retain-until", "2200-01-01")
