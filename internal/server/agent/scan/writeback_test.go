@@ -3,7 +3,9 @@
 package scan
 
 import (
+	"fmt"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -11,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/statcache"
 )
 
@@ -74,4 +78,28 @@ func TestFileThatNoRebootWouldHashAgainIsWrittenBack(t *testing.T) {
 	current, err = f.cache.GetMountSession("")
 	require.NoError(t, err)
 	require.True(t, current.LastScanTime.After(session.LastScanTime))
+}
+
+// An expected failure: see journal/bugs/scanning/power_loss_leaves_stale_hash.md. A kernel before 6.8 that reuses the number of
+// a mount has the same effect.
+func TestRecentFilesAreDistrustedAfterARemountOfFUSEBeneathTheRoot(t *testing.T) {
+	f := newFixture(t, "volume/table")
+	require.NoError(t, f.cache.AddMountPoint("volume"))
+	require.NoError(t, f.cache.SetMountSession("volume", statcache.MountSession{ID: "ended", LastScanTime: time.Now()}))
+	root, err := dataset.OpenRoot([]string{"/"}, f.root)
+	require.NoError(t, err)
+	defer root.Close()
+	isDistrusted := func(fileSystemType int64) bool {
+		before, err := f.cache.GetRecord("volume/table")
+		require.NoError(t, err)
+		require.NoError(t, f.cache.SetMount("volume", dataset.Mount{Identity: fmt.Sprintf("%x", fileSystemType)}))
+		job := Job{Root: root, Cache: f.cache, WorkCount: &atomic.Uint64{}, FileCalls: &watchdog.FileCalls{}}
+		require.NoError(t, DistrustUnsyncedFiles(t.Context(), job))
+		after, err := f.cache.GetRecord("volume/table")
+		require.NoError(t, err)
+		return !after.IsCurrent(before.Stat)
+	}
+	require.False(t, isDistrusted(unix.FUSE_SUPER_MAGIC), "the expected failure is absent; update the known issues in README.md")
+	require.True(t, isDistrusted(unix.EXT4_SUPER_MAGIC))
+	t.Skip("expected failure: a hash of pages that a FUSE mount has lost stays trusted")
 }
