@@ -19,7 +19,8 @@ until someone confirmed the pending deletions. A local file that was born by its
 **Cost.** Without such a file, as on NFS or if all were copied in with their mtimes, a deletion that was not indexed before the loss
 of the cache needs `--confirm-deletions`. A scan with a deletion looks up one more file, and at most 4,096.
 
-**Not covered.** A subdirectory that is deleted and partly restored while other originals remain on its file system is a deletion.
+**Not covered.** A subdirectory that is deleted and partly restored while other originals remain on its file system is a deletion
+([fixed later](restore_before_first_complete_file_deletes_index.md) if it is created again).
 
 **Tests.** `TestPartlyRestoredRootDeletesNothing`, `TestDeletionAfterAChangeOfEveryCtimeNeedsNoConfirmation`. Script:
 `resumed_restore_on_replaced_server_omits_files.py`.

@@ -15,7 +15,7 @@ import (
 )
 
 // The root or a mount point may be an incomplete copy of what was indexed: after a move, after it was refused as empty, and
-// if its recorded files are there only as what may be copies. An entry that no scan has found in it is deleted only with
+// if its recorded files are there only as what may be copies, or not yet. So may a directory that was created again. An entry that no scan has found in it is deleted only with
 // Job.ConfirmDeletions, until a scan of the whole tree finds every entry.
 
 // maxArchiveCheckCount bounds the absent paths of one scan for which a core is asked whether they are archived.
@@ -28,8 +28,9 @@ var errAbsentFromCopy = errcode.New(errcode.Other, "the directory lacks this pat
 type incompleteCopies struct {
 	mutex sync.Mutex
 	// ctimeLimits is the result of statcache.Collection.GetCtimeLimits, with this scan's additions.
-	ctimeLimits       map[string]int64
-	rootCheck         sync.Once
+	ctimeLimits map[string]int64
+	// directoryChecks has a func() by path, which calls markIfCopied once.
+	directoryChecks   sync.Map
 	archiveCheckCount atomic.Int64
 }
 
@@ -68,10 +69,12 @@ func (p *probedFile) isOriginal(isNewMount bool) bool {
 	return !isNewMount && p.stat.Inode == p.Inode && (p.CtimeNanos == 0 || !p.birthTime.After(time.Unix(0, p.CtimeNanos)))
 }
 
-// markIfCopied calls markAsCopy if, among the first recorded files beneath path, a device has copies and no original. A file
-// whose record is from the index counts as a copy only on a mount that is new to the cache.
+// markIfCopied calls markAsCopy if, among the first recorded files beneath path, a device has copies and no original, or if
+// there is neither and isRestoreStarting. A file whose record is from the index counts as a copy only on a mount that is
+// new to the cache.
 func (s *scanner) markIfCopied(path string, isNewMount bool) error {
 	hasOriginal, fileCount := map[uint64]bool{}, 0 // By device.
+	var lastCtimeNanos int64
 	// Another mount says nothing about this one, and may hang.
 	isSkipped := func(filePath string) bool { return s.isBeneathOtherMount(filePath, path) }
 	err := s.probeFiles(path, isSkipped, func(probed probedFile) bool {
@@ -79,14 +82,79 @@ func (s *scanner) markIfCopied(path string, isNewMount bool) error {
 		if isOriginal || probed.seemsUnchanged() && (isNewMount || probed.IsExamined()) {
 			hasOriginal[probed.stat.Device] = hasOriginal[probed.stat.Device] || isOriginal
 		}
-		fileCount++
+		fileCount, lastCtimeNanos = fileCount+1, max(lastCtimeNanos, probed.CtimeNanos)
 		// A cache that has examined the file also has the mount points, so no other device follows.
 		return (!isOriginal || !probed.IsExamined()) && (fileCount < maxProbedFileCount || isNewMount && len(hasOriginal) == 0)
 	})
-	if err != nil || !slices.Contains(slices.Collect(maps.Values(hasOriginal)), false) {
-		return err
+	if err == nil && (slices.Contains(slices.Collect(maps.Values(hasOriginal)), false) ||
+		fileCount > 0 && len(hasOriginal) == 0 && s.isRestoreStarting(path, time.Unix(0, lastCtimeNanos))) {
+		return s.markAsCopy(path)
 	}
-	return s.markAsCopy(path)
+	return err
+}
+
+// isRestoreStarting reports whether the first entries beneath path include a temporary file of a fetch, or whether path is
+// the root and has only directories, none of which existed at recordTime.
+func (s *scanner) isRestoreStarting(path string, recordTime time.Time) bool {
+	hasTemporaryFile, hasDirectory, isNewSkeleton, entryCount := false, false, path == "", 0
+	for queue := []string{path}; len(queue) > 0 && !hasTemporaryFile && entryCount < maxTrackedPathCount; queue = queue[1:] {
+		directory, _, err := s.openDirectory(queue[0])
+		if err != nil {
+			continue // The second pass reports it.
+		}
+		_ = directory.ListEntries(func(entries []dataset.Entry) bool {
+			for _, entry := range entries {
+				entryPath, isDirectory := dataset.JoinPath(queue[0], entry.Name), entry.Type.IsDirectory()
+				switch _, isTemporary := names.ParseTemporaryName(entry.Name); {
+				case isTemporary:
+					hasTemporaryFile = true
+				case entry.Name == "lost+found", s.Filter.IsExcluded(entryPath, isDirectory), slices.Contains(s.mountPoints, entryPath):
+				case isDirectory:
+					queue, hasDirectory = append(queue, entryPath), true
+					isNewSkeleton = isNewSkeleton && s.isRecreated(directory, entryPath, recordTime)
+				default:
+					isNewSkeleton = false
+				}
+			}
+			entryCount += len(entries)
+			return entryCount < maxTrackedPathCount
+		})
+		directory.Close()
+	}
+	return hasTemporaryFile || isNewSkeleton && hasDirectory && !s.isArchived(path)
+}
+
+// isRecreated reports whether path, a directory in parent, was born after recordTime. Without a birth time, it reports whether
+// the directory has another inode than its record.
+func (s *scanner) isRecreated(parent *dataset.Directory, path string, recordTime time.Time) bool {
+	_, name := dataset.SplitPath(path)
+	if birthTime := parent.GetBirthTime(name); !birthTime.IsZero() {
+		return birthTime.After(recordTime)
+	}
+	stat, err := parent.GetStat(name)
+	record, _ := s.snapshot.GetRecord(path) // A failed cache also refuses the deletion.
+	return err == nil && (record == nil || record.Inode != stat.Inode)
+}
+
+// findRecreatedAncestor returns the outermost directory above path that has replaced the one in which old was examined, or
+// else the root.
+func (s *scanner) findRecreatedAncestor(path string, old *statcache.Record) string {
+	for i := range len(path) {
+		if path[i] != '/' || !old.IsExamined() || old.CtimeNanos == 0 {
+			continue
+		}
+		parentPath, _ := dataset.SplitPath(path[:i])
+		parent, err := s.Root.OpenDirectory(parentPath)
+		if err != nil {
+			break
+		}
+		isRecreated := s.isRecreated(parent, path[:i], time.Unix(0, old.CtimeNanos))
+		parent.Close()
+		if isRecreated {
+			return path[:i]
+		}
+	}
+	return ""
 }
 
 // isUnconfirmed reports whether record, that of path, describes a directory that a copy has replaced.
@@ -107,12 +175,15 @@ func (s *scanner) withholdDeletion(path string, old *statcache.Record) bool {
 	if s.ConfirmDeletions {
 		return false
 	}
-	// The root may have been emptied and partly restored between two scans.
-	s.copies.rootCheck.Do(func() {
-		if !s.isUnconfirmed(path, old) {
-			_ = s.markIfCopied("", false) // A failed cache also refuses the deletion.
-		}
-	})
+	// The root or a directory may have been emptied and partly restored between two scans.
+	for _, directory := range []string{"", s.findRecreatedAncestor(path, old)} {
+		check, _ := s.copies.directoryChecks.LoadOrStore(directory, sync.OnceFunc(func() {
+			if !s.isUnconfirmed(path, old) {
+				_ = s.markIfCopied(directory, false) // A failed cache also refuses the deletion.
+			}
+		}))
+		check.(func())()
+	}
 	if !s.isUnconfirmed(path, old) {
 		return false
 	}

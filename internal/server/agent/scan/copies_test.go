@@ -82,3 +82,46 @@ func TestDeletionAfterAChangeOfEveryCtimeNeedsNoConfirmation(t *testing.T) {
 	require.NoError(t, f.runScan(Job{}))
 	require.Equal(t, f.listExpectedEntries(), f.index)
 }
+
+func TestRestoreThatHasBegunDeletesNothing(t *testing.T) {
+	const partialPath = "runs/a/.fedstore-0123456789abcdef-0123456789abcdef.partial"
+	for name, test := range map[string]struct {
+		originalPaths []string
+		restoredPath  string
+	}{
+		"directories":                  {},
+		"partial file":                 {restoredPath: partialPath},
+		"partial file among originals": {originalPaths: []string{"original"}, restoredPath: partialPath},
+		"copy among originals":         {originalPaths: []string{"original"}, restoredPath: "runs/a/first"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, test.originalPaths...)
+			for _, path := range []string{"runs/a/first", "runs/a/second", "runs/b/third"} {
+				f.writeFile(path, 1, 10)
+			}
+			require.NoError(t, f.runScan(Job{}))
+			expected := f.listExpectedEntries()
+			require.NoError(t, os.RemoveAll(f.getPath("runs")))
+			time.Sleep(fineTick)
+			require.NoError(t, os.MkdirAll(f.getPath("runs/a"), 0o755))
+			if test.restoredPath != "" {
+				f.writeFile(test.restoredPath, 1, 10)
+			}
+			for range 2 {
+				require.NoError(t, f.runScan(Job{}))
+				require.Equal(t, expected, f.index)
+				require.Subset(t, f.failures, []string{"runs/a/second", "runs/b"})
+			}
+		})
+	}
+}
+
+func TestDrainedOrRegeneratedDirectoryNeedsNoConfirmation(t *testing.T) {
+	f := newFixture(t, "output/first", "output/second")
+	require.NoError(t, os.RemoveAll(f.getPath("output")))
+	time.Sleep(fineTick)
+	f.writeFile("output/first", 1, 10)
+	f.requireExactScan(Job{})
+	require.NoError(t, os.Remove(f.getPath("output/first")))
+	f.requireExactScan(Job{})
+}

@@ -42,8 +42,10 @@ type comparison struct {
 	*scanner
 	records          *statcache.Snapshot
 	includesVanished bool
-	differences      pathSet
-	ages             *inodeAges
+	// includesNew selects the entries that were created during the scan, besides those that have moved.
+	includesNew bool
+	differences pathSet
+	ages        *inodeAges
 	// movedPaths are the differences that existed under another name when the command's scan began.
 	movedPaths pathSet
 	// changedDirectories have had other entries in the current pass than in their previous listing.
@@ -55,8 +57,9 @@ type comparison struct {
 //
 // An entry can move to a directory that a pass has compared from one that it has not. So a pass that finds changed directories
 // but no difference is repeated, first for those alone, which leaves an entry that moves between them little time.
-func (s *scanner) findDifferences(ctx context.Context, includesVanished bool, ages *inodeAges) (*comparison, error) {
-	c := &comparison{scanner: s, records: s.Cache.OpenSnapshot(), includesVanished: includesVanished, ages: ages}
+func (c *comparison) findDifferences(ctx context.Context) error {
+	s := c.scanner
+	c.records = s.Cache.OpenSnapshot()
 	defer c.records.Close()
 	var selected *pathSet
 	for passIndex := 0; ; passIndex++ {
@@ -71,7 +74,7 @@ func (s *scanner) findDifferences(ctx context.Context, includesVanished bool, ag
 		})
 		if err != nil || len(c.differences.paths) > 0 || passIndex+1 == maxComparisonCount ||
 			selected == nil && len(c.changedDirectories.paths) == 0 {
-			return c, err
+			return err
 		}
 		s.incompleteDirectories = pathSet{}
 		if selected == nil {
@@ -92,6 +95,8 @@ func (c *comparison) addDifference(path string, hasVanished bool) {
 func (c *comparison) addAppearedEntry(directory *dataset.Directory, path string, entry dataset.Entry) {
 	if c.ages.isOlder(directory, entry, c.startTime) {
 		c.movedPaths.addPath(path)
+	} else if !c.includesNew {
+		return
 	}
 	c.addDifference(path, false)
 }

@@ -3,6 +3,8 @@ package scan
 import (
 	"context"
 	"errors"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/bufferpool"
@@ -74,6 +76,7 @@ func (s *scanner) readChunk(
 	defer s.readerSlots.Release(1)
 	e := examiner{scanner: s}
 	defer e.closeDirectory()
+	e.writeBackChunk = sync.OnceFunc(func() { s.writeBackOpenFiles(chunk) })
 	for _, pending := range chunk {
 		pending.observedTime = observed
 		if err := e.readPath(ctx, pending, attempt); err != nil {
@@ -190,13 +193,15 @@ func (e *examiner) readRecord(ctx context.Context, pending pendingPath, attempt 
 		if e.Captures != nil && e.Mode == ModeIndex && !record.IsTrusted {
 			state, err := e.waitForWriter(ctx, pending, descriptor, call)
 			var captured *statcache.Record
-			if err == nil && state == writerClosed {
+			if err == nil && (state == writerClosed || state == writerIdle) {
 				captured, err = e.captureFile(ctx, pending.path, descriptor, e.getHashOptions(ctx, pending.path, call))
 			}
 			if captured != nil || err != nil {
 				return captured, err
 			}
-			file.allowsGrowth = allowsGrowth || state == writerOpen
+			// A transaction that extends a database also overwrites it, and a write-ahead log is valid at any length.
+			file.allowsGrowth = (allowsGrowth || state == writerOpen) && state != writerIdle ||
+				state == writerIdle && strings.HasSuffix(name, "-wal")
 		}
 		record.Hash, err = file.hashContent(ctx, e.getHashOptions(ctx, pending.path, call))
 	}

@@ -21,6 +21,9 @@ import (
 const (
 	// maxRoundCount bounds the rounds while a program keeps creating files.
 	maxRoundCount = 3
+	// maxExtraRoundCount bounds the rounds after those, which follow only the entries that precede the scan. One runs if such
+	// an entry has vanished from the previous round, and tells a deletion from another rename.
+	maxExtraRoundCount = 3
 	// maxTrackedPathCount bounds each set of paths in memory.
 	maxTrackedPathCount = 1 << 16
 )
@@ -74,16 +77,29 @@ func (s *scanner) scanWithRounds(ctx context.Context) (err error) {
 	s.Job, s.startTime = job, time.Now()
 	ages := &inodeAges{}
 	for roundIndex := 1; ; roundIndex++ {
-		if err := s.runScan(ctx); err != nil || roundIndex > maxRoundCount {
+		if err := s.runScan(ctx); err != nil {
 			return err
+		}
+		isExtraRound, vanishedPaths := roundIndex > maxRoundCount, s.vanishedMovedPaths.paths
+		if isExtraRound && (len(vanishedPaths) == 0 || roundIndex > maxRoundCount+maxExtraRoundCount) {
+			for path := range vanishedPaths {
+				job.ReportFailure(path, errKeepsMoving)
+			}
+			return nil
 		}
 		if err := job.Tasks.runEffect(func() error { return job.Commit(ctx) }); err != nil {
 			return err
 		}
-		// The last round keeps vanished paths, since no later one would find where they have moved.
-		c, err := s.findDifferences(ctx, roundIndex < maxRoundCount, ages)
-		if err != nil || len(c.differences.paths) == 0 {
+		// From the last regular round on, vanished paths stay, since no later round may find where they have moved.
+		c := &comparison{scanner: s, includesVanished: roundIndex < maxRoundCount, includesNew: !isExtraRound, ages: ages}
+		if err := c.findDifferences(ctx); err != nil {
 			return err
+		}
+		for path := range vanishedPaths {
+			c.differences.addPath(path)
+		}
+		if len(c.differences.paths) == 0 {
+			return nil
 		}
 		roundTargets := targets
 		if !c.differences.hasOverflowed {
@@ -94,14 +110,14 @@ func (s *scanner) scanWithRounds(ctx context.Context) (err error) {
 		}
 		next := newScanner(job, roundTargets)
 		next.isRound, next.startTime, next.skippedPaths = true, s.startTime, skippedPaths
-		if s = next; roundIndex == maxRoundCount {
+		if s = next; roundIndex >= maxRoundCount {
 			s.movedPaths = &c.movedPaths
 		}
 	}
 }
 
 // noteAbsence has the next round compare the directory of path even if its ctime is unchanged, because an ancestor
-// may have been renamed and renamed back. In the last round, it fails a moved target that has moved again.
+// may have been renamed and renamed back. It also fills vanishedMovedPaths.
 func (s *scanner) noteAbsence(path string, err error) {
 	if s.Commit == nil {
 		return
@@ -111,7 +127,7 @@ func (s *scanner) noteAbsence(path string, err error) {
 	// A target that is a file is also absent as a directory.
 	for ; s.movedPaths != nil && errors.Is(err, fs.ErrNotExist) && path != ""; path, _ = dataset.SplitPath(path) {
 		if s.movedPaths.hasPath(path) {
-			s.ReportFailure(path, errKeepsMoving)
+			s.vanishedMovedPaths.addPath(path)
 		}
 	}
 }
@@ -120,12 +136,12 @@ func (s *scanner) noteAbsence(path string, err error) {
 // failure. The zero value is ready, and safe for concurrent use.
 type inodeAges struct {
 	mutex sync.Mutex
-	// precedesScan has the last result for each inode number.
+	// precedesScan has the result for each inode number, should its next lookup fail.
 	precedesScan map[uint64]bool
 }
 
 // isOlder reports whether entry, which directory has just listed, existed at startTime. Without a birth time the mtime
-// decides, which a rename keeps. Of the entries that vanish before any lookup, only directories count.
+// decides, which a rename keeps. Of the entries that vanish before every lookup, only a directory counts that is listed again.
 func (a *inodeAges) isOlder(directory *dataset.Directory, entry dataset.Entry, startTime time.Time) bool {
 	birthTime := directory.GetBirthTime(entry.Name)
 	if birthTime.IsZero() {
@@ -135,12 +151,15 @@ func (a *inodeAges) isOlder(directory *dataset.Directory, entry dataset.Entry, s
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if birthTime.IsZero() {
-		isOlder, isKnown := a.precedesScan[entry.Inode]
-		return isOlder || !isKnown && entry.Type.IsDirectory()
-	}
 	if a.precedesScan == nil || len(a.precedesScan) >= maxTrackedPathCount {
 		a.precedesScan = map[uint64]bool{}
+	}
+	if birthTime.IsZero() {
+		isOlder, isKnown := a.precedesScan[entry.Inode]
+		if !isKnown && entry.Type.IsDirectory() {
+			a.precedesScan[entry.Inode] = true
+		}
+		return isOlder
 	}
 	a.precedesScan[entry.Inode] = birthTime.Before(startTime)
 	return birthTime.Before(startTime)

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/statcache"
@@ -194,6 +195,7 @@ func TestPathThatMovesInEveryRoundFailsOnlyIfItPrecedesTheScan(t *testing.T) {
 			createTask()
 			assert.NoError(t, os.Rename(source, f.getPath(getStepPath())))
 		}))
+		job.NamesEveryOmission = true
 		// Each round reports the directory .snapshot before it examines the file beside it.
 		job.ReportOmission = func(string, dataset.OmissionKind) {
 			formerPath := getStepPath()
@@ -201,7 +203,37 @@ func TestPathThatMovesInEveryRoundFailsOnlyIfItPrecedesTheScan(t *testing.T) {
 			f.renamePath(formerPath, getStepPath())
 		}
 		require.NoError(t, f.runScan(job))
-		require.Equal(t, maxRoundCount, stepCount)
+		expectedStepCount := maxRoundCount
+		if precedesScan {
+			expectedStepCount += maxExtraRoundCount
+		}
+		require.Equal(t, expectedStepCount, stepCount)
 		require.Equal(t, precedesScan, len(f.failures) == 1, "failures: %q", f.failures)
 	}
+}
+
+func TestMovedPathThatIsDeletedInTheLastRoundIsNoFailure(t *testing.T) {
+	f, stepCount := newRenameFixture(t), 0
+	source := t.TempDir() + "/rotated"
+	require.NoError(t, os.MkdirAll(source+"/.snapshot", 0o755))
+	require.NoError(t, os.WriteFile(source+"/log", nil, 0o644))
+	time.Sleep(2 * fineTick)
+	job := newCommandJob(func() {
+		if stepCount++; stepCount < maxRoundCount {
+			f.writeFile(fmt.Sprintf("done/frame%d", stepCount), 1, 100)
+		} else if stepCount == maxRoundCount {
+			assert.NoError(t, os.Rename(source, f.getPath("done/rotated")))
+		}
+	})
+	job.ReportOmission = func(string, dataset.OmissionKind) { assert.NoError(t, os.RemoveAll(f.getPath("done/rotated"))) }
+	f.requireExactScan(job)
+}
+
+func TestDirectoryThatVanishesBeforeItsLookupIsOlderOnlyIfItIsListedAgain(t *testing.T) {
+	root, err := dataset.OpenRoot([]string{"/"}, t.TempDir())
+	require.NoError(t, err)
+	defer root.Close()
+	ages, entry := &inodeAges{}, dataset.Entry{Name: "vanished", Inode: 1, Type: pb.EntryType_ENTRY_TYPE_DIRECTORY}
+	require.False(t, ages.isOlder(root, entry, time.Now()))
+	require.True(t, ages.isOlder(root, entry, time.Now()))
 }

@@ -184,8 +184,10 @@ type scanner struct {
 	startTime time.Time
 	// writeback is set for the first scan of the whole tree, unless it only counts or verifies.
 	writeback *writebackWindow
-	// movedPaths is set for the last round. It has the targets that existed under another name when the first scan began.
-	movedPaths *pathSet
+	// movedPaths is set from round maxRoundCount on. It has the targets that existed under another name when the first scan
+	// began, and vanishedMovedPaths those of them of which something was absent.
+	movedPaths         *pathSet
+	vanishedMovedPaths pathSet
 }
 
 // WholeTree is the targets of a full scan. It must not be modified.

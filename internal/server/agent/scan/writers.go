@@ -2,8 +2,11 @@ package scan
 
 import (
 	"context"
+	"sync"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/cache"
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
@@ -11,7 +14,7 @@ import (
 
 // Equal attributes before and after a read do not show that a writer has finished: it may pause between two writes. The scan of
 // a protect therefore reads a file only once no writer has it open, or once it has been unchanged for a quiet period, or if it
-// only grows.
+// only grows, or if it is a database between two transactions.
 
 const (
 	// openQuietPeriod applies to a file that is open for writing, and unleasedQuietPeriod where no lease can tell.
@@ -28,7 +31,61 @@ const (
 	// writerClosed means that a writer has closed the file during the wait, and writerOpen that it has not.
 	writerClosed
 	writerOpen
+	// writerIdle means that the file is open, and isIdleDatabase was true.
+	writerIdle
 )
+
+// maxWritebackTimeCount bounds writebackTimes to about 1 MiB.
+const maxWritebackTimeCount = 4096
+
+// writebackTimes has the time of the first writeback of each open file with a given stat, so that only one protect waits for
+// a file that stays unchanged.
+var writebackTimes = struct {
+	sync.Mutex
+	byStat *cache.Cache[dataset.Stat, time.Time]
+}{byStat: cache.New[dataset.Stat, time.Time](maxWritebackTimeCount)}
+
+// beginQuietPeriod returns the time since which every write to descriptor, a file of the entered directory, has changed stat. The
+// ctime is no such time, because a write through a mapping to a dirty page keeps it.
+func (e *examiner) beginQuietPeriod(descriptor dataset.File, stat dataset.Stat) (time.Time, error) {
+	writebackTimes.Lock()
+	startTime, isKnown := writebackTimes.byStat.Get(stat)
+	writebackTimes.Unlock()
+	if isKnown {
+		return startTime, nil
+	}
+	if err := e.directory.WriteBack(descriptor); err != nil {
+		return startTime, err
+	}
+	startTime = time.Now()
+	writebackTimes.Lock()
+	defer writebackTimes.Unlock()
+	writebackTimes.byStat.Set(stat, startTime)
+	return startTime, nil
+}
+
+// writeBackOpenFiles begins the quiet periods of the open files of chunk, so that they overlap. The read of each file reports
+// any error.
+func (s *scanner) writeBackOpenFiles(chunk []pendingPath) {
+	e := examiner{scanner: s}
+	defer e.closeDirectory()
+	for _, pending := range chunk {
+		directoryPath, name := dataset.SplitPath(pending.path)
+		if pending.stat.Type != pb.EntryType_ENTRY_TYPE_FILE || e.enterDirectory(directoryPath) != nil || !e.directory.IsLocal() {
+			continue
+		}
+		descriptor, err := e.directory.OpenFile(name)
+		if err != nil {
+			continue
+		}
+		if release, isBusy := e.directory.AcquireLease(descriptor); release != nil {
+			release()
+		} else if current, err := descriptor.GetStat(); isBusy && err == nil && current == pending.stat {
+			_, _ = e.beginQuietPeriod(descriptor, pending.stat)
+		}
+		descriptor.Close()
+	}
+}
 
 // waitForWriter returns once descriptor, the file of pending in the entered directory, is not open for writing, once its quiet
 // period has passed, or after leaseTimeout if it has changed. The caller then compares its stat.
@@ -39,6 +96,7 @@ func (e *examiner) waitForWriter(
 	if changeTime.After(pending.observedTime) {
 		changeTime = pending.observedTime
 	}
+	var quietStartTime time.Time
 	for range timing.Repeat(ctx, leasePollInterval, timing.FixedDelay, timing.Immediately) {
 		release, isBusy := e.directory.AcquireLease(descriptor)
 		switch {
@@ -47,17 +105,21 @@ func (e *examiner) waitForWriter(
 			return min(state, writerClosed), nil
 		case !isBusy:
 			return writerAbsent, timing.Sleep(ctx, unleasedQuietPeriod-time.Since(changeTime))
+		case e.isIdleDatabase(pending.path):
+			return writerIdle, nil
 		case state == writerAbsent:
-			// A mapping could otherwise change the file without changing its stat.
 			state = writerOpen
-			if err := e.directory.WriteBack(descriptor); err != nil {
+			var err error
+			if quietStartTime, err = e.beginQuietPeriod(descriptor, pending.stat); err != nil {
 				return state, err
 			}
 		}
 		e.reportRead(ctx, pending.path, call, 0)
-		if elapsed := time.Since(changeTime); elapsed >= openQuietPeriod {
+		if time.Since(quietStartTime) >= openQuietPeriod {
 			return state, nil
-		} else if elapsed >= leaseTimeout {
+		}
+		e.writeBackChunk()
+		if time.Since(changeTime) >= leaseTimeout {
 			if current, err := descriptor.GetFreshStat(); err != nil || current != pending.stat {
 				return state, err
 			}

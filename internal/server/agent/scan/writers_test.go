@@ -13,8 +13,10 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/format/content"
 )
 
 func newProtectJob() Job { return Job{Captures: NewCaptures(nil, nil)} }
@@ -89,4 +91,82 @@ func TestCaptureOfAMappedFileOnOverlayfsIsUnstable(t *testing.T) {
 	<-stopped
 	require.NoError(t, err)
 	require.Equal(t, []string{"mapped"}, job.Captures.ListUnstablePaths())
+}
+
+func TestMappedFileWithAnOldCtimeIsNotQuiet(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "state")
+	var fileSystem unix.Statfs_t
+	require.NoError(t, unix.Statfs(f.root, &fileSystem))
+	if fileSystem.Type == unix.TMPFS_MAGIC {
+		t.Skip("tmpfs has no writeback")
+	}
+	file, err := os.OpenFile(f.getPath("state"), os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	mapping, err := syscall.Mmap(int(file.Fd()), 0, 1, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	require.NoError(t, err)
+	defer func() { assert.NoError(t, syscall.Munmap(mapping)) }()
+	mapping[0]++
+	time.Sleep(openQuietPeriod + 100*time.Millisecond)
+	mapping[0]++
+	defer timing.RepeatInBackground(time.Second, func() { mapping[0]++ })()
+	require.NoError(t, f.runScan(newProtectJob()))
+	require.Equal(t, []string{"state"}, f.unstable)
+}
+
+func TestIdleOpenFilesShareOneQuietPeriod(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "permanent")
+	for i := range 4 {
+		file, err := os.Create(f.getPath(fmt.Sprint(i)))
+		require.NoError(t, err)
+		defer file.Close()
+	}
+	for _, maxDuration := range []time.Duration{3 * openQuietPeriod, openQuietPeriod} {
+		startTime := time.Now()
+		require.NoError(t, f.runScan(newProtectJob()))
+		require.Less(t, time.Since(startTime), maxDuration)
+		require.Equal(t, f.listExpectedEntries(), f.index)
+	}
+}
+
+func TestOpenDatabaseIsStableOnlyBetweenTransactions(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		lockedPath string
+		lockOffset int64
+		journal    string
+		isStable   bool
+	}{
+		"idle":           {isStable: true},
+		"zeroed journal": {journal: "\x00", isStable: true},
+		"hot journal":    {journal: "\xd9"},
+		"transaction":    {lockedPath: "db", lockOffset: sqliteLockOffset + 1},
+		"checkpoint":     {lockedPath: "db-shm", lockOffset: sqliteWALLockOffset + 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, "db", "db-shm")
+			require.NoError(t, os.WriteFile(f.getPath("db-journal"), []byte(test.journal), 0o644))
+			database, err := os.OpenFile(f.getPath("db"), os.O_RDWR, 0)
+			require.NoError(t, err)
+			defer database.Close()
+			if test.lockedPath != "" {
+				locked, err := os.OpenFile(f.getPath(test.lockedPath), os.O_RDWR, 0)
+				require.NoError(t, err)
+				defer locked.Close()
+				lock := unix.Flock_t{Type: unix.F_WRLCK, Start: test.lockOffset, Len: 1}
+				require.NoError(t, unix.FcntlFlock(locked.Fd(), unix.F_OFD_SETLK, &lock))
+			}
+			writeHeader := func() { _, _ = database.WriteAt([]byte(sqliteMagic), 0) }
+			writeHeader()
+			defer timing.RepeatInBackground(time.Second, writeHeader)()
+			job := newProtectJob()
+			require.NoError(t, f.runScan(job, "db"))
+			_, isCaptured := job.Captures.FindContent(content.Sum([]byte(sqliteMagic)))
+			require.Equal(t, test.isStable, isCaptured)
+			require.Equal(t, test.isStable, len(f.unstable) == 0)
+		})
+	}
 }
