@@ -72,7 +72,7 @@ type archiveRun struct {
 }
 
 // Archive keeps the files of target, which names a collection of the user, listed, shared and readable without their
-// originals, and with them the targets of its symbolic links.
+// originals. It holds the targets of its symbolic links too, but those are listed and shared only while they have originals.
 // Without an error, the originals may be deleted: it has protected and held them, read every copy back, had
 // every fragment hashed, and three sites have a metadata backup with the hold. It deletes nothing itself. Failures of
 // single entries are handled as by Fetch.
@@ -87,7 +87,7 @@ func (c *Client) Archive(ctx context.Context, target Target, options ArchiveOpti
 	}
 	steps := []func(context.Context) error{
 		r.checkTarget, r.protectFiles, r.findLinkTargets, r.holdFiles, r.checkFragments, r.readCopies, r.waitForBackups,
-		r.loadCollection, r.inspectOriginals, r.confirmFiles, r.confirmCollection,
+		r.loadCollection, r.inspectOriginals, r.confirmFiles, r.confirmCollection, r.reportLinkTargets,
 	}
 	if options.DryRun {
 		steps = []func(context.Context) error{r.checkTarget, r.inspectOriginals, r.countOriginals}
@@ -226,23 +226,28 @@ func (r *archiveRun) checkFragments(ctx context.Context) error {
 }
 
 func (r *archiveRun) readCopies(ctx context.Context) error {
-	err := r.readSubtreeCopies(ctx, r.target.Path, func([]byte) bool { return true })
+	err := r.readSubtreeCopies(ctx, r.target.Path, r.isNamed)
 	if err != nil || len(r.linkTargets) == 0 {
 		return err
 	}
-	return r.readSubtreeCopies(ctx, getCommonAncestor(r.linkTargets), func(path []byte) bool {
-		return r.linkTargets.CoversPath(string(path)) && !names.IsWithin(path, []byte(r.target.Path))
+	return r.readSubtreeCopies(ctx, getCommonAncestor(r.linkTargets), func(entry *pb.Entry) bool {
+		return r.linkTargets.CoversPath(string(entry.Path)) && !r.isNamed(entry)
 	})
 }
 
-func (r *archiveRun) readSubtreeCopies(ctx context.Context, subtree string, isSelected func(path []byte) bool) error {
+// isNamed reports whether the target and ModifiedBefore select entry.
+func (r *archiveRun) isNamed(entry *pb.Entry) bool {
+	isTooNew := r.modifiedBeforeNanos != nil && entry.GetFile().GetMtimeNs() >= *r.modifiedBeforeNanos
+	return !isTooNew && names.IsWithin(entry.Path, []byte(r.target.Path))
+}
+
+func (r *archiveRun) readSubtreeCopies(ctx context.Context, subtree string, isSelected func(*pb.Entry) bool) error {
 	var mutex sync.Mutex
 	var failures []FileFailure
 	_, err := r.client.verifyCopies(ctx, Target{Name: r.target.Name, Path: subtree}, VerifyOptions{
 		SnapshotID: r.result.SnapshotID,
 		ignoresEntry: func(entry *pb.Entry) bool {
-			isTooNew := r.modifiedBeforeNanos != nil && entry.GetFile().GetMtimeNs() >= *r.modifiedBeforeNanos
-			return isTooNew || entry.IsArchiveOnly || !isSelected(entry.Path) || !r.hasPassed(entry.Path)
+			return entry.IsArchiveOnly || !isSelected(entry) || !r.hasPassed(entry.Path)
 		},
 		ReportProgress: func(result VerifyResult) { r.reportProgress("read back", result.ReadBytes, r.heldBytes) },
 	}, func(path []byte, err error) {
@@ -276,7 +281,8 @@ func (r *archiveRun) readBackupProgress(ctx context.Context, isProbe bool) error
 
 // scanTarget updates the index for the target and for r.linkTargets, which it replaces.
 func (r *archiveRun) scanTarget(ctx context.Context, request *pb.InspectRequest, visit func(*pb.InspectProgress)) error {
-	request.Path, request.ModifiedBeforeNs, request.FollowsLinks = []byte(r.target.Path), r.modifiedBeforeNanos, r.target.Path != ""
+	request.Path, request.ModifiedBeforeNs = []byte(r.target.Path), r.modifiedBeforeNanos
+	request.FollowsLinks = r.target.Path != "" || r.modifiedBeforeNanos != nil
 	beginAttempt := func() { r.linkTargets = symlink.NeededPaths{} }
 	return r.client.inspectPath(ctx, r.collection, request, beginAttempt, func(progress *pb.InspectProgress) {
 		for _, path := range progress.LinkTargets {

@@ -1,6 +1,9 @@
 package client
 
 import (
+	"cmp"
+	"context"
+	"fmt"
 	"maps"
 	"path"
 	"slices"
@@ -11,6 +14,19 @@ import (
 
 // maxLinkTargetBatchBytes bounds the paths of one pb.ArchiveRequest.
 const maxLinkTargetBatchBytes = 1 << 19
+
+// maxReportedTargetCount bounds the warnings of reportLinkTargets.
+const maxReportedTargetCount = 10
+
+// reportLinkTargets names what the archive holds although the owner has not named it.
+func (r *archiveRun) reportLinkTargets(context.Context) error {
+	targets := slices.Concat(splitLinkTargets(r.linkTargets)...)
+	for i := 0; i < min(len(targets), maxReportedTargetCount) && r.options.ReportWarning != nil; i++ {
+		r.options.ReportWarning(FileFailure{Path: cmp.Or(string(targets[i]), "."), Err: fmt.Errorf(
+			"held as the target of a link (%d of %d); to keep it listed and shared without its original, archive it too", i+1, len(targets))})
+	}
+	return nil
+}
 
 func getParentPath(child string) string { return path.Dir("/" + child)[1:] }
 

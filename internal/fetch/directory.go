@@ -84,6 +84,8 @@ type directoryFetch struct {
 	hasFailedTransfer atomic.Bool
 	// mayMissRenames is set once a page has had that field. isLastListing is set if no recheck can follow.
 	mayMissRenames, isLastListing bool
+	// unconfirmedPaths is that of the first page.
+	unconfirmedPaths [][]byte
 	// withdrawalVersion is that of a mirror's project before the listing, or 0.
 	withdrawalVersion uint64
 }
@@ -175,7 +177,7 @@ func (d *directoryFetch) fetchVersion(ctx context.Context) error {
 		d.tree.Close()
 	}
 	if err == nil && ctx.Err() == nil {
-		err = d.removeUnlisted()
+		err = d.removeUnlisted(ctx)
 	}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -261,6 +263,7 @@ func indexPage(page *pb.FetchPage) (map[uint64]*pb.Collection, map[uint64]*pb.St
 
 func (d *directoryFetch) addPage(ctx context.Context, page *pb.FetchPage) error {
 	d.mayMissRenames = d.mayMissRenames || page.GetMayMissRenames()
+	d.unconfirmedPaths = append(d.unconfirmedPaths, page.GetUnconfirmedPaths()...)
 	entries := d.filter.selectEntries(page.GetEntries())
 	if len(entries) == 0 {
 		return nil

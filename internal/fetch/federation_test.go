@@ -58,9 +58,10 @@ type fakeFederation struct {
 	authorize func(call string, file *pb.FileVersion) error
 
 	// version is empty for a collection.
-	version        *pb.ListingVersion
-	federationID   string
-	mayMissRenames bool
+	version          *pb.ListingVersion
+	federationID     string
+	mayMissRenames   bool
+	unconfirmedPaths [][]byte
 
 	mutex      sync.Mutex
 	callCounts map[string]int
@@ -185,6 +186,7 @@ func (s *fakePageStream) Recv() (*pb.FetchPage, error) {
 		return nil, errcode.New(errcode.Corrupt, "the project changed")
 	}
 	page.Version, request.Version, page.MayMissRenames = f.version, f.version, f.mayMissRenames
+	page.UnconfirmedPaths = f.unconfirmedPaths
 	for _, entry := range f.entries {
 		if len(page.Entries) < 100 && names.IsWithin(entry.Path, request.Path) &&
 			bytes.Compare(entry.Path, request.StartAfter) > 0 {

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/base/bufferpool"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/fetch/destination"
 	"github.com/fedstore/fedstore/internal/format/content"
@@ -22,6 +24,8 @@ const (
 	minComparedSize = 4 * content.BlockSize
 	// maxReuseWorkerCount bounds the files of one job that are copied or compared at once.
 	maxReuseWorkerCount = 8
+	// openDeletionDelay lets a short scan end before the next listing.
+	openDeletionDelay = time.Second
 )
 
 var errMayMissRenames = errors.New("files of the collection were deleted or renamed while it was listed")
@@ -115,13 +119,17 @@ func (t *transfer) visitUnchangedBlocks(
 // the only local copy of a renamed one, or beneath a directory that the source could not list.
 //
 // A listing that deletions have overtaken may have neither path of a renamed file, so it is repeated. If the collection
-// never stops changing, only the paths that every listing lacked are deleted.
-func (d *directoryFetch) removeUnlisted() error {
+// never stops changing, only the paths that every listing lacked are deleted. A path whose absence the source
+// has not confirmed always stays.
+func (d *directoryFetch) removeUnlisted(ctx context.Context) error {
 	mirror := d.tree.Mirror
 	if mirror == nil {
 		return nil
 	}
 	if d.mayMissRenames && !d.isLastListing {
+		if len(d.unconfirmedPaths) > 0 {
+			_ = timing.Sleep(ctx, openDeletionDelay) // The caller checks ctx.
+		}
 		return errMayMissRenames
 	} else if d.mayMissRenames {
 		mirror.KeepEarlierListings()
@@ -130,6 +138,7 @@ func (d *directoryFetch) removeUnlisted() error {
 	if d.hasFailedTransfer.Load() {
 		return nil
 	}
+	mirror.KeepSubtrees(d.unconfirmedPaths)
 	return d.tree.RemoveUnlisted(func(path []byte) {
 		if d.request.ReportLeftover != nil {
 			d.request.ReportLeftover(path)

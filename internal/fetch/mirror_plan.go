@@ -100,7 +100,9 @@ func (e *Engine) PlanMirror(ctx context.Context, request DirectoryRequest, visit
 		}
 		return visit(change)
 	}
+	var unconfirmedPaths [][]byte
 	err := t.listPages(ctx, t.timeout, &pb.ResolveFetchRequest{RequiresScannedIndex: true}, func(page *pb.FetchPage) error {
+		unconfirmedPaths = append(unconfirmedPaths, page.GetUnconfirmedPaths()...)
 		err := openPlan()
 		collections, _ := indexPage(page)
 		for _, entry := range page.GetEntries() {
@@ -116,5 +118,6 @@ func (e *Engine) PlanMirror(ctx context.Context, request DirectoryRequest, visit
 	if err != nil {
 		return err
 	}
+	plan.KeepSubtrees(unconfirmedPaths)
 	return plan.ScanRemovals(ctx, t.query.GetPath(), hasFailedEntry, planDeletion)
 }

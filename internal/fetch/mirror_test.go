@@ -112,3 +112,18 @@ func TestMirrorRefusesAnotherSourceWithItsName(t *testing.T) {
 		require.FileExists(t, filepath.Join(directory, "first"))
 	}
 }
+
+func TestMirrorDeletesAPathOnlyOnceItsAbsenceIsConfirmed(t *testing.T) {
+	t.Parallel()
+	f, directory, withFirst := mirrorLastPath(t)
+	f.entries, f.unconfirmedPaths = withFirst, [][]byte{[]byte("z")}
+	_, err := runMirror(t, f, directory)
+	require.NoError(t, err)
+	require.FileExists(t, filepath.Join(directory, "a"))
+	require.FileExists(t, filepath.Join(directory, "z"))
+
+	f.unconfirmedPaths = [][]byte{[]byte("zz")}
+	_, err = runMirror(t, f, directory)
+	require.NoError(t, err)
+	require.NoFileExists(t, filepath.Join(directory, "z"))
+}

@@ -34,6 +34,14 @@ owner put the version back without a new command. The core names those paths fro
 both the replacement and its deletion. The price: a file that is overwritten and then deleted, as by `shred -u`, can leave the listing, and is then read with
 `--snapshot 0`. A change of type only hides, since no version takes the place of a directory's files.
 
+No rule keeps a shredded file listed and a redacted one hidden. `truncate` and a redaction by truncation are the same system call, and
+`shred` and an encryption in place write the same kind of bytes. A time limit fails too, since a redacted file may be deleted at once, and so does
+counting only the versions that a command has indexed, since readers get those of background scans. A disclosure cannot be undone, whereas a
+hidden version is held. So it stays hidden, `archive` says so, and `ls --versions` marks it.
+
+**The targets of links are held, but not listed.** Their records have the snapshot ID 0, which no cursor returns, so releases, undo and backups
+need no second kind of hold. Listing them shared what the owner had not named. Holding nothing would lose the content of git-annex links.
+
 **Files whose originals are gone** are skipped. Otherwise a monthly `archive --older-than` would read the whole history each time.
 
 Deleting archived originals leaves a tombstone in the index for each file, and a plain seek reads all of them up to the next

@@ -14,7 +14,8 @@ regularly although the index was emptied, half filled, restored or changed betwe
 Each batch of an earlier agent counts as the last one, since its collections could otherwise never be listed again. An agent reports
 the end once for each epoch and incarnation, so a repeated `publish` sends no further batch. Before a scheduled scan it asks whether one is
 pending, because its rounds cannot tell when a scan has ended. A scan that fails for single files still ends it: one unreadable
-file must not hide a collection.
+file must not hide a collection. After an unpublication or a restore, the shard then stores up to 128 subtrees with the skipped paths.
+Mirrors keep those, and each scheduled scan is a whole update until they are indexed.
 
 ## Who is refused
 
@@ -30,9 +31,10 @@ A listing can miss both paths of a renamed file only if the old one is deleted w
 with a deletion, and a mirror lists again if that has changed. Additions and modifications cost nothing.
 
 The first version had only that check. But a scan deletes the old paths before it hashes the new ones, so a whole listing can fall
-between the two. The record of a deletion therefore stays open until a batch ends its scan, and a mirror's listing begins only while
-none is open. After an interrupted command the agent finishes the scan itself. S3 listings do not wait for that, since one deleted file
-would block them for a `publish` of hours. A large file that a notification renames is still absent while it is hashed.
+between the two. The record of a deletion therefore stays open until a batch ends its scan, and a mirror keeps the paths of open
+deletions. Refusing mirrors meanwhile was built first, but a rolling buffer always has an open deletion. One common ancestor of the paths
+would have been smaller, but a mirror of that buffer would then never delete. After an interrupted command the agent finishes the scan itself.
+A round leaves deletions open while a scheduled scan has found changes and not ended, or a renamed file is unstable. S3 listings ignore them. A large file that a notification renames is still absent while it is hashed.
 
 | Option for a collection that never stops deleting | Result |
 |---|---|

@@ -196,13 +196,24 @@ func TestWhatArchivePermitsToDeleteSurvivesPrunesAndThePromisedFailure(t *testin
 		})
 	}
 
-	destroyOriginAndVoter(t, federation, readerSite)
-	for _, r := range trees {
+	requireEntries := func(r *randomTree) {
 		outputDirectory := t.TempDir()
 		federation.RunAsUser(t, readerSite, "fetch", r.name+":", outputDirectory)
 		for entryPath, expected := range r.expectedEntries {
 			require.Equal(t, expected, describeEntry(t, filepath.Join(outputDirectory, entryPath)), "%s:%s", r.name, entryPath)
 		}
+	}
+	for _, r := range trees {
+		requireEntries(r)
+		// The targets that no archive has named are held, but not listed.
+		federation.RunAsUser(t, origin, "grant", r.name, sim.GetUser(readerSite), "--with-snapshots")
+	}
+
+	destroyOriginAndVoter(t, federation, readerSite)
+	for _, r := range trees {
+		requireEntries(r)
+		outputDirectory := t.TempDir()
+		federation.RunAsUser(t, readerSite, "fetch", r.name+":", outputDirectory, "--snapshot", "0")
 		for linkPath, expected := range r.expectedTargets {
 			require.Equal(t, expected, describeContent(filepath.Join(outputDirectory, linkPath)), "the target of %s:%s", r.name, linkPath)
 		}

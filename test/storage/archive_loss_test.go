@@ -84,10 +84,12 @@ func TestArchiveHoldsTheTargetsOfItsLinks(t *testing.T) {
 		f.runAsOwner("protect", "lab:")
 		f.runAsOwner("snapshot", "prune", "lab", "--keep-last", "1")
 		time.Sleep(2 * retentionPeriod)
-		require.Equal(t, []string{"current", "notes.txt", "runs.txt", "runs/2025/deep/b.raw", "runs/2025/deep/next", "runs/2026/c.raw",
-			"subject/index", "subject/scan"}, f.listPaths("ls", "-r", "lab:"))
+		require.Equal(t, []string{"notes.txt", "subject/index", "subject/scan"}, f.listPaths("ls", "-r", "lab:"))
+		require.Equal(t, []string{"current", "runs.txt", "runs/2025/deep/b.raw", "runs/2025/deep/next", "runs/2026/c.raw",
+			"subject/index", "subject/scan"}, f.listPaths("ls", "-r", "lab:", "--snapshot", "0"))
 		delete(f.files, "runs/2025/a.raw")
-		require.Equal(t, f.files, f.fetchFiles(ownerSite, "lab:"))
+		delete(f.files, "notes.txt")
+		require.Equal(t, f.files, f.fetchFiles(ownerSite, "lab:", "--snapshot", "0"))
 	})
 }
 
@@ -146,5 +148,32 @@ func TestArchiveDoesNotHoldAFileThatIsDeletedDuringItsUpload(t *testing.T) {
 		<-done
 		f.publishRoot()
 		f.requireOwnerExit(3, "stat", "lab:runs/2026/c.raw")
+	})
+}
+
+func TestArchiveSharesALinkTargetOnlyIfItIsNamed(t *testing.T) {
+	runFixture(t, newTopology(5), func(t *testing.T, f *fixture) {
+		f.createLink("runs/2025/project", "../..")
+		require.Contains(t, string(f.runAsOwner("archive", "lab:runs/2025").Stderr), "held as the target of a link")
+		f.runAsOwner("archive", "lab:runs.txt")
+		f.runAsOwner("archive", "lab:runs/2025")
+		f.runAsOwner("grant", "lab", sim.GetUser(readerSite))
+		f.removeOriginals("notes.txt", "runs.txt", "runs/2025")
+		f.publishRoot()
+		delete(f.files, "notes.txt")
+		require.Equal(t, f.files, f.fetchFiles(readerSite, "lab:"))
+		f.RequireExit(t, 3, f.GetUserProfile(readerSite), "cat", "lab:notes.txt")
+	})
+}
+
+func TestArchiveByAgeHoldsTheNewTargetOfAnOldLink(t *testing.T) {
+	runFixture(t, newTopology(5), func(t *testing.T, f *fixture) {
+		oldTime := unix.NsecToTimeval(time.Now().AddDate(-1, 0, 0).UnixNano())
+		for _, link := range []struct{ archivedName, path, target string }{{"lab:runs", "runs/notes", "notes.txt"}, {"lab:", "runs/index", "runs.txt"}} {
+			f.createLink(link.path, "../"+link.target)
+			require.NoError(t, unix.Lutimes(f.getPath(link.path), []unix.Timeval{oldTime, oldTime}))
+			require.NotContains(t, string(f.runAsOwner("archive", link.archivedName, "--older-than", "90d", "-0").Stdout), link.target)
+			require.True(t, f.queryLines("stat", "lab:"+link.target)[0].Archived)
+		}
 	})
 }

@@ -38,3 +38,20 @@ func TestReaderGetsNoArchivedVersionThatWasReplaced(t *testing.T) {
 		requireReaderContent(nil, "--exclude", "notes.txt")
 	})
 }
+
+func TestOwnerSeesAndRestoresAnArchivedFileThatWasTruncatedBeforeItsDeletion(t *testing.T) {
+	runFixture(t, newTopology(5), func(t *testing.T, f *fixture) {
+		archivedContent := f.files["notes.txt"]
+		require.Contains(t, string(f.runAsOwner("archive", "lab:notes.txt").Stdout), "shred")
+		f.writeFile("notes.txt", nil)
+		f.runAsOwner("protect", "lab:")
+		f.removeOriginals("notes.txt")
+		f.publishRoot()
+		require.Regexp(t, ` DR .* notes.txt`, string(f.runAsOwner("ls", "--versions", "lab:").Stdout))
+		f.runAsOwner("fetch", "lab:notes.txt", f.root, "--snapshot", "0")
+		f.runAsOwner("archive", "lab:notes.txt")
+		f.removeOriginals("notes.txt")
+		f.publishRoot()
+		require.Equal(t, archivedContent, f.fetchFiles(ownerSite, "lab:")["notes.txt"])
+	})
+}

@@ -358,7 +358,7 @@ type IndexIncarnation struct {
 	Incarnation  uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	PublisherId  uint64                 `protobuf:"varint,3,opt,name=publisher_id,json=publisherId,proto3" json:"publisher_id,omitempty"`
 	MoveCount    uint64                 `protobuf:"varint,4,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
-	// Paths with an archived version, whose last hashes the shard stores first.
+	// If set, the command only stores the last hashes of these paths, which have an archived version.
 	ReplacedPaths [][]byte `protobuf:"bytes,521,rep,name=replaced_paths,json=replacedPaths,proto3" json:"replaced_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -94,6 +94,9 @@ func formatArchiveResult(result client.ArchiveResult, options client.ArchiveOpti
 	default:
 		text = "Archived " + text + "; their originals may be deleted"
 	}
+	if isComplete {
+		text += " (one that is overwritten first, as by shred, counts as replaced and leaves the listing)"
+	}
 	if result.ExcludedCount > 0 {
 		text += ". Not archived: " + formatCount(result.ExcludedCount, "excluded path")
 	}

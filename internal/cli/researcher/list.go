@@ -94,7 +94,9 @@ func formatLongEntry(entry client.Entry) string {
 	} else if entry.Withdrawn {
 		flags[0] = 'W'
 	}
-	if entry.Superseded {
+	if entry.Superseded && entry.Archived {
+		flags[1] = 'R'
+	} else if entry.Superseded {
 		flags[1] = 'S'
 	} else if entry.Archived {
 		flags[1] = 'A'
@@ -171,7 +173,7 @@ func (c commands) newListCommand() *cobra.Command {
 		})
 	list.Flags().StringVar(&owner, "owner", "", "for an administrator: list the collections, projects and groups of this user of your site")
 	list.Flags().BoolVarP(&selected.options.Recursive, "recursive", "r", false, "list the whole subtree")
-	list.Flags().BoolVarP(&selected.isLong, "long", "l", false, "show mode, D (durable), P (partly durable), T (unstable copy), U (copy unreadable now), L (copy lost), M (missing), W (withdrawn), S (superseded), A (archived), size, mtime and hash")
+	list.Flags().BoolVarP(&selected.isLong, "long", "l", false, "show mode, D (durable), P (partly durable), T (unstable copy), U (copy unreadable now), L (copy lost), M (missing), W (withdrawn), S (superseded), A (archived), R (archived, but replaced or unlisted), size, mtime and hash")
 	list.Flags().BoolVar(&selected.options.Versions, "versions", false, "include durable copies of changed and deleted files")
 	addSnapshotFlags(list, &selected.options.At, &selected.options.SnapshotID)
 	return addTagFlag(selected.addNullFlag(list), &tag)

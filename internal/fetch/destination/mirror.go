@@ -26,6 +26,9 @@ const mirrorDirectoryName = names.MirrorDirectoryName
 // Mirror knows which entries of an output directory the earlier runs of `fetch --mirror` wrote. An entry is its own
 // while it has the content that was written. A nil Mirror owns nothing.
 type Mirror struct {
+	// isKept has the paths of KeepSubtrees.
+	isKept map[string]bool
+
 	state *mirrorstate.State
 	// top is nil if a read-only Mirror has no output directory.
 	top *openDirectory

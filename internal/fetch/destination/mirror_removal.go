@@ -15,6 +15,8 @@ import (
 // removalBatchSize bounds the paths of files that are sorted at a time.
 const removalBatchSize = 1 << 16
 
+var errUnconfirmedAbsence = errors.New("kept until a scan confirms that the source no longer has it")
+
 // GetDeletedCount returns the number of files and symbolic links that m has removed.
 func (m *Mirror) GetDeletedCount() uint64 { return m.deletedCount.Load() }
 
@@ -60,6 +62,23 @@ type unlistedRemover struct {
 	spellings  spellingChecker
 }
 
+// KeepSubtrees excludes files and subtrees from RemoveUnlisted and ScanRemovals.
+func (m *Mirror) KeepSubtrees(paths [][]byte) {
+	m.isKept = make(map[string]bool, len(paths))
+	for _, kept := range paths {
+		m.isKept[string(kept)] = true
+	}
+}
+
+func (m *Mirror) isInKeptSubtree(entryPath []byte) bool {
+	for ancestor := range names.WalkAncestors(entryPath) {
+		if m.isKept[string(ancestor)] {
+			return true
+		}
+	}
+	return false
+}
+
 // RemoveUnlisted removes the mirror's own entries beneath the listed path that the listing lacks, and calls reportKept
 // for those that the reader has changed. It follows Close.
 func (t *Tree) RemoveUnlisted(reportKept func(path []byte)) error {
@@ -78,6 +97,10 @@ func (t *Tree) RemoveUnlisted(reportKept func(path []byte)) error {
 	err := t.Mirror.state.ScanUnlisted(func(record *pb.MirrorRecord) (err error) {
 		switch {
 		case !names.IsWithin(record.Path, t.treeOptions.Path):
+		case t.Mirror.isInKeptSubtree(record.Path):
+			if t.treeOptions.ReportWarning != nil && !IsDirectory(record.Version) {
+				t.treeOptions.ReportWarning(record.Path, errUnconfirmedAbsence)
+			}
 		case IsDirectory(record.Version):
 			directories = append(directories, string(record.Path))
 		default:
@@ -90,7 +113,7 @@ func (t *Tree) RemoveUnlisted(reportKept func(path []byte)) error {
 	if err != nil {
 		return err
 	}
-	if len(t.treeOptions.Path) == 0 {
+	if len(t.treeOptions.Path) == 0 && len(t.Mirror.isKept) == 0 {
 		t.Mirror.removesAttributeMarker.Store(true) // Every file has been compared.
 	}
 	return removePaths(append(files, directories...))

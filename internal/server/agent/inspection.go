@@ -61,7 +61,11 @@ func (a *agent) InspectPath(request *pb.InspectRequest, stream pb.Agent_InspectP
 		if position, err = u.UpdateIndex(ctx, update); err != nil || !request.FollowsLinks {
 			return err
 		}
-		targetPosition, err := linktree.ScanLinkTargets(ctx, u, update, i.isLinkSelected, i.reportLinkTargets, i.reportUnresolvedLink)
+		var selectsLink func(path string) bool
+		if request.ModifiedBeforeNs != nil {
+			selectsLink = i.isLinkSelected
+		}
+		targetPosition, err := linktree.ScanLinkTargets(ctx, u, update, selectsLink, i.reportLinkTargets, i.reportUnresolvedLink)
 		position = cmp.Or(targetPosition, position)
 		return err
 	})
@@ -92,6 +96,9 @@ func (i *inspection) sendProgress(progress *pb.InspectProgress) {
 
 func (i *inspection) reportLinkTargets(paths, _ []string) error {
 	for _, path := range paths {
+		if info, err := os.Lstat(filepath.Join(string(i.collection.Root), path)); err == nil && !info.IsDir() && i.isWithinPath(path) && i.isSelected(path) {
+			continue // It is archived itself.
+		}
 		i.sendProgress(&pb.InspectProgress{LinkTargets: [][]byte{[]byte(path)}})
 	}
 	return nil
@@ -160,7 +167,7 @@ func (i *inspection) hasSelectedEntry(path string) bool {
 
 // reportFailure also names a file that has become too new. The index keeps its old entry, which the core would confirm.
 func (i *inspection) reportFailure(path string, err error) {
-	if i.isSelected(path) || i.hasSelectedEntry(path) {
+	if !i.isWithinPath(path) || i.isSelected(path) || i.hasSelectedEntry(path) {
 		i.sendProgress(&pb.InspectProgress{Failures: newFileFailures(path, err)})
 	}
 }

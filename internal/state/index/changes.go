@@ -60,6 +60,9 @@ func applyChanges(tx kv.Writer, entry kv.LogEntry, changes *pb.IndexChanges) err
 	if err := ValidateLinkTargets(changes.LinkTargets); err != nil {
 		return err
 	}
+	if err := validateSkippedPaths(changes.SkippedPaths); err != nil {
+		return err
+	}
 	if err := advanceMoveCount(tx, &state, changes.CollectionId, changes.MoveCount); err != nil {
 		return err
 	}
@@ -104,6 +107,9 @@ func checkChange(key, value []byte) error {
 }
 
 func clearCollection(tx kv.Writer, entry kv.LogEntry, target *pb.IndexIncarnation) error {
+	if len(target.ReplacedPaths) > 0 {
+		return storeCurrentHashes(tx, target.CollectionId, target.ReplacedPaths)
+	}
 	// The command that raised the move count had at least this incarnation.
 	if moveCount, err := getMoveCount(tx, target.CollectionId); err != nil || target.MoveCount < moveCount {
 		return err

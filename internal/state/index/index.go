@@ -18,6 +18,8 @@ import (
 // Key prefixes. Integers are 8 bytes, big-endian.
 const (
 	prefixDeletionIndex = 'D' // collection ID -> varint, a Deletion
+	prefixSkippedPaths  = 'K' // collection ID -> list of paths
+	prefixOpenDeletions = 'O' // collection ID, log index -> list of paths
 	prefixPendingScan   = 'S' // collection ID -> varint, a PendingScan
 	prefixEntry         = 'e' // collection ID, path -> packed version
 	prefixLastHash      = 'h' // collection ID, path -> hash

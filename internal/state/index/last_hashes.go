@@ -45,6 +45,20 @@ func storeLastHashes(tx kv.Writer, entry kv.LogEntry, changes *pb.IndexChanges) 
 	})
 }
 
+// storeCurrentHashes stores the last hashes of paths from their entries.
+func storeCurrentHashes(tx kv.Writer, collectionID uint64, paths [][]byte) error {
+	for _, path := range paths {
+		value, _, err := tx.Get(append(makeKey(prefixEntry, collectionID), path...))
+		if err == nil && hasContent(value) {
+			err = tx.Set(append(makeKey(prefixLastHash, collectionID), path...), bytes.Clone(value[hashOffset:mtimeOffset]))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func hasContent(value []byte) bool {
 	return hasType(value, pb.EntryType_ENTRY_TYPE_FILE) || isLink(value)
 }

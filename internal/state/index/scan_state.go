@@ -74,9 +74,11 @@ func recordDeletion(tx kv.Writer, entry kv.LogEntry, changes *pb.IndexChanges, h
 		number = entry.Index << 1
 	}
 	if phase == pb.ScanPhase_SCAN_PHASE_UPDATING {
-		number |= 1
+		number, err = number|1, storeOpenDeletions(tx, entry, changes)
+	} else if last.IsOpen {
+		err = clearOpenDeletions(tx, changes.CollectionId)
 	}
-	return tx.Set(makeKey(prefixDeletionIndex, changes.CollectionId), binary.AppendUvarint(nil, number))
+	return errors.Join(err, tx.Set(makeKey(prefixDeletionIndex, changes.CollectionId), binary.AppendUvarint(nil, number)))
 }
 
 // requireScan records reason unless a higher one is pending.
@@ -92,7 +94,7 @@ func requireScan(tx kv.Writer, entry kv.LogEntry, collectionID uint64, reason pb
 
 // recordScanState follows the application of changes.
 func recordScanState(tx kv.Writer, entry kv.LogEntry, changes *pb.IndexChanges, hasDeletion bool) error {
-	id, err := changes.CollectionId, recordDeletion(tx, entry, changes, hasDeletion)
+	id, err := changes.CollectionId, errors.Join(recordDeletion(tx, entry, changes, hasDeletion), updateSkippedPaths(tx, entry, changes))
 	switch changes.ScanPhase {
 	case pb.ScanPhase_SCAN_PHASE_COMPLETE:
 		return errors.Join(err, tx.Delete(makeKey(prefixPendingScan, id)))

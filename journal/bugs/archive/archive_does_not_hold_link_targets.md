@@ -6,7 +6,7 @@
 
 **Cause.** The steps after the protect walked only the paths beneath PATH.
 
-**Fix.** The scans of the archive report the targets, and each step runs on them first, in batches (`ArchiveRequest.link_targets`). `--older-than` applies to links and targets alike.
+**Fix.** The scans of the archive report the targets, and each step runs on them first, in batches (`ArchiveRequest.link_targets`).
 
 **Cost.** The targets are hashed and read back too. With a core of an earlier release, such an archive exits 4.
 

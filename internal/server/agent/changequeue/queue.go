@@ -20,7 +20,12 @@ const (
 	// empty root that the removal of a whole dataset leaves, instead of a part of it.
 	maxRemovalDelay = time.Minute
 	pollInterval    = QuietPeriod / 4
+	// renameEventDelay exceeds the time between the two notifications of a rename.
+	renameEventDelay = 20 * time.Millisecond
 )
+
+// ScopeRenamed marks the new path of a renamed entry. A scan ignores this bit.
+const ScopeRenamed scan.Scope = 1 << 7
 
 // Queue is safe for concurrent use by any number of producers and one consumer.
 type Queue struct {
@@ -36,6 +41,8 @@ type Queue struct {
 type queuedPath struct {
 	scope      scan.Scope
 	changeTime time.Time
+	// isTimeFixed is set if no further change postpones the path.
+	isTimeFixed bool
 }
 
 // New returns an empty queue.
@@ -43,7 +50,26 @@ func New() *Queue { return &Queue{added: make(chan struct{}, 1), paths: map[stri
 
 // AddChange notes that path has just changed. It returns false if the queue is full.
 func (q *Queue) AddChange(path string, scope scan.Scope) bool {
-	return q.addPath(path, queuedPath{scope, time.Now()}, MaxPathCount)
+	return q.addPath(path, queuedPath{scope: scope, changeTime: time.Now()}, MaxPathCount)
+}
+
+// AddRenameTarget is AddChange for the new path of a rename. That is released no later than the old path, even if it is
+// being written.
+func (q *Queue) AddRenameTarget(path string, scope scan.Scope) bool {
+	return q.addPath(path, queuedPath{scope | ScopeRenamed, time.Now().Add(-renameEventDelay), true}, MaxPathCount)
+}
+
+// HasOverduePaths reports whether the queue has a suspect, or the new path of a rename that a round could not index. The
+// old path of either may have been released.
+func (q *Queue) HasOverduePaths() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, queued := range q.paths {
+		if queued.changeTime.IsZero() || queued.scope&ScopeRenamed != 0 && !queued.isTimeFixed {
+			return true
+		}
+	}
+	return false
 }
 
 // AddSuspect notes that path changed at some earlier time. It waits while the queue is half full, so
@@ -65,9 +91,10 @@ func (q *Queue) addPath(path string, addition queuedPath, maxPathCount int) bool
 		return false
 	}
 	// Readers who keep failing on a file must not postpone it.
-	if !isQueued || addition.changeTime.After(queued.changeTime) && addition.scope != scan.ScopeContent {
+	if !isQueued || addition.changeTime.After(queued.changeTime) && addition.scope != scan.ScopeContent && !queued.isTimeFixed {
 		queued.changeTime = addition.changeTime
 	}
+	queued.isTimeFixed = queued.isTimeFixed || addition.isTimeFixed
 	queued.scope |= addition.scope
 	q.paths[path] = queued
 	select {

@@ -68,3 +68,16 @@ func TestQueueIsBounded(t *testing.T) {
 		requireNext(t, queue, map[string]scan.Scope{"suspect": 0}, pollInterval)
 	})
 }
+
+func TestRenameTargetIsReleasedWithItsOldPathAlthoughItGrows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := New()
+		queue.AddChange("old", 0)
+		queue.AddRenameTarget("new", 0)
+		repeatFor(t, time.Hour, func() { queue.AddChange("new", 0) })
+		require.False(t, queue.HasOverduePaths())
+		requireNext(t, queue, map[string]scan.Scope{"old": 0, "new": ScopeRenamed}, QuietPeriod)
+		queue.AddChange("new", ScopeRenamed) // The round has found it unstable.
+		require.True(t, queue.HasOverduePaths())
+	})
+}

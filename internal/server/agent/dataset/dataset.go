@@ -79,6 +79,8 @@ type Event struct {
 	// notifications were lost.
 	IsSubtree bool
 	IsRemoval bool
+	// IsRenameTarget is set if an entry was renamed to Path.
+	IsRenameTarget bool
 	// ReachedLimit, if set, names the limit past which directories are not watched. The event is then no change.
 	ReachedLimit string
 }

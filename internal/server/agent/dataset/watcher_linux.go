@@ -162,7 +162,7 @@ func (w *Watcher) reportEvent(watch int32, mask uint32, name string) {
 		w.visit(Event{
 			Path:      JoinPath(directory, name),
 			IsSubtree: mask&unix.IN_ISDIR != 0 && mask&(unix.IN_CREATE|unix.IN_DELETE|unix.IN_MOVE) != 0,
-			IsRemoval: mask&unix.IN_DELETE != 0,
+			IsRemoval: mask&unix.IN_DELETE != 0, IsRenameTarget: mask&unix.IN_MOVED_TO != 0,
 		})
 	}
 }

@@ -47,6 +47,8 @@ type monitor struct {
 	// cancelRound and cancelPendingScan end the updates that hold the lock.
 	cancelRound, cancelPendingScan atomic.Pointer[context.CancelFunc]
 	logLimiter                     *rate.Limiter
+	// hasPartialDetection is set from the first change that a scheduled scan queues until such a scan has ended.
+	hasPartialDetection atomic.Bool
 }
 
 // UpdateMonitor implements Observer.
@@ -157,7 +159,9 @@ func (m *monitor) handleEvent(event dataset.Event) {
 	if event.IsSubtree {
 		scope = scan.ScopeSubtree
 	}
-	m.addChange(event.Path, scope)
+	if !event.IsRenameTarget || len(event.Path) > names.MaxPathSize || !m.queue.AddRenameTarget(event.Path, scope) {
+		m.addChange(event.Path, scope)
+	}
 }
 
 // runRound indexes targets. After an error it queues them again.
@@ -224,8 +228,21 @@ func (m *monitor) detectChanges(ctx context.Context) error {
 	}
 	defer release()
 	job.FileLimiter = m.Indexer.rescanLimiter
+	queueChanges := job.Submit
+	job.Submit = func(ctx context.Context, changes []statcache.Change) error {
+		if len(changes) > 0 {
+			m.hasPartialDetection.Store(true)
+		}
+		return queueChanges(ctx, changes)
+	}
 	if err := scan.ScanPaths(ctx, job, scan.WholeTree); err != nil {
 		return err
+	}
+	if m.hasPartialDetection.Swap(false) {
+		// A round of the root alone confirms the deletions of the earlier ones.
+		if err := m.queue.AddSuspect(ctx, "", 0); err != nil {
+			return err
+		}
 	}
 	return job.Cache.DeleteOrphans(ctx, time.Now().Add(-orphanLifetime))
 }
@@ -253,9 +270,17 @@ func (m *monitor) prepareUnlockedJob(
 func (m *monitor) newUpdate(current *collections.Epoch, targets map[string]scan.Scope) Update {
 	return Update{Epoch: current, Collection: m.registry.FindCollection(m.Name), Targets: targets, Job: scan.Job{
 		IsBackground: true, Watcher: m.watcher, Counts: &scan.Counts{}, ReportFailure: m.reportFailure,
-		ReportUnstable: func(path string) { m.addChange(path, targets[path]&scan.ScopeContent) },
+		ReportUnstable: func(path string) { m.addChange(path, targets[path]&scan.ScopeContent|getRenameScope(targets, path)) },
 		ReportDeferral: func() { addToken(m.verificationRequests) },
 	}}
+}
+
+// getRenameScope returns changequeue.ScopeRenamed if path or one of its ancestors has that in targets.
+func getRenameScope(targets map[string]scan.Scope, path string) (scope scan.Scope) {
+	for ancestor := range names.WalkAncestors([]byte(path)) {
+		scope |= targets[string(ancestor)] & changequeue.ScopeRenamed
+	}
+	return scope
 }
 
 // reportFailure takes the empty path for the whole collection.

@@ -12,7 +12,7 @@ import (
 )
 
 // The cores refuse listings of an index that is new, emptied or restored, until a batch reports the end of a whole scan.
-// They also refuse mirrors from a deletion until a batch reports the end of its scan.
+// A mirror keeps the paths that this scan has skipped, and a deleted path until a batch reports the end of its scan.
 
 const (
 	// pendingScanRetryDelay follows a scheduled scan that a suspension has refused, or a command has interrupted.
@@ -42,7 +42,7 @@ func (u *Updater) endUpdate(ctx context.Context, update Update, batches *batcher
 	case scanErr != nil:
 	case isWhole && (update.IsIndexEmpty || u.completedScan != getIndexIdentity(update)):
 		phase = pb.ScanPhase_SCAN_PHASE_COMPLETE
-	case u.hasOpenDeletion && (isCommand || isWhole || !u.hasOpenCommand.Load()):
+	case u.hasOpenDeletion && (isWhole || (isCommand || !u.hasOpenCommand.Load()) && !u.mayLackRenamedPaths()):
 		phase = pb.ScanPhase_SCAN_PHASE_UPDATED
 	}
 	if err = batches.sendLastBatch(ctx, phase); err == nil {
@@ -52,10 +52,10 @@ func (u *Updater) endUpdate(ctx context.Context, update Update, batches *batcher
 	case err == nil && phase != pb.ScanPhase_SCAN_PHASE_NONE:
 		u.hasOpenDeletion = false
 		u.hasOpenCommand.Store(false)
-		if isWhole {
+		if isWhole && len(batches.skipped.listPaths()) == 0 {
 			u.completedScan = getIndexIdentity(update)
 		}
-	case isCommand && u.hasOpenDeletion:
+	case isCommand && u.hasOpenDeletion && (err != nil || scanErr != nil):
 		if u.hasOpenCommand.Store(true); !errors.Is(scanErr, errLargeFiles) {
 			u.resumeOpenCommand()
 		}
@@ -63,7 +63,13 @@ func (u *Updater) endUpdate(ctx context.Context, update Update, batches *batcher
 	return position, err
 }
 
-// resumeOpenCommand leaves the rest of a failed command's scan, for which mirrors wait, to the monitor.
+// mayLackRenamedPaths reports whether the monitor may have yet to index the new path of a deleted file.
+func (u *Updater) mayLackRenamedPaths() bool {
+	m := u.Indexer.getMonitor(u.Name)
+	return m != nil && (m.hasPartialDetection.Load() || m.queue.HasOverduePaths())
+}
+
+// resumeOpenCommand leaves the rest of a failed command's scan to the monitor.
 func (u *Updater) resumeOpenCommand() {
 	if u.hasOpenCommand.Load() {
 		u.Indexer.RescanCollection(u.Name)
@@ -80,6 +86,11 @@ func (b *batcher) hasDeletions() bool {
 func (b *batcher) sendLastBatch(ctx context.Context, phase pb.ScanPhase) error {
 	if phase == pb.ScanPhase_SCAN_PHASE_NONE {
 		return b.sendPending(ctx)
+	}
+	if len(b.skipped.listPaths()) > 0 { // They need a batch of their own.
+		if err := b.sendPending(ctx); err != nil {
+			return err
+		}
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

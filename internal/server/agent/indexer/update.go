@@ -70,7 +70,7 @@ type Updater struct {
 	lock chan struct{}
 	// monitor is nil while the collection is not published. indexer.mutex guards it.
 	monitor *monitor
-	// completedScan identifies the index for which a batch has reported the end of a whole scan. lock guards it.
+	// completedScan identifies the index for which a batch has reported the end of a whole scan without skipped paths. lock guards it.
 	completedScan indexIdentity
 	// hasOpenDeletion is set from a batch with a deletion until one reports the end of a scan. lock guards it.
 	hasOpenDeletion bool
@@ -266,6 +266,9 @@ func (u *Updater) UpdateIndex(ctx context.Context, update Update) (*pb.Position,
 	if batches.scanPhase = pb.ScanPhase_SCAN_PHASE_UPDATING; update.IsIndexEmpty {
 		batches.scanPhase = pb.ScanPhase_SCAN_PHASE_FILLING
 	}
+	if coversCollection(update.Targets) {
+		batches.skipped.observeJob(&job)
+	}
 	job.Submit = func(ctx context.Context, changes []statcache.Change) error {
 		if update.ObserveChanges != nil {
 			update.ObserveChanges(changes)
@@ -323,6 +326,7 @@ type batcher struct {
 	epoch        *collections.Epoch
 	collection   *pb.Collection
 	confirmation Confirmation
+	skipped      skippedPaths
 
 	mutex   sync.Mutex
 	builder publisher.Builder
@@ -369,6 +373,9 @@ func (b *batcher) sendBatch(ctx context.Context) error {
 	batch, changes := b.builder.TakeBatch(b.collection.Id), b.changes
 	batch.Incarnation, batch.MoveCount, b.changes = new(b.collection.Incarnation), b.collection.MoveCount, nil
 	batch.ConfirmedAccessIndex, batch.ScanPhase = b.confirmation.getAccessIndex(), new(b.scanPhase)
+	if b.scanPhase == pb.ScanPhase_SCAN_PHASE_COMPLETE {
+		batch.SkippedPaths = b.skipped.listPaths()
+	}
 	if b.err == nil {
 		b.err = b.epoch.Session.Send(ctx, batch, func() { b.storeBatch(batch, changes) })
 	}

@@ -78,7 +78,8 @@ func (l *ResolvedLink) ToMessage(filter *dataset.Filter) *pb.ResolvedLink {
 
 // ScanLinkTargets follows UpdateIndex(update) within RunExclusive. It scans what the symbolic links within
 // update.targets need from the rest of the collection, and what the links in those directories need. Archived entries
-// without an original count as links and as targets. selectsLink, if set, leaves out links.
+// without an original count as links and as targets. selectsLink, if set, leaves out links, and then the targets
+// within update.targets count too.
 //
 // visitTargets receives each batch of scanned files and subtrees in byte order, with its traversed directories. A file
 // may recur in a later batch. reportUnresolved names the links that do not end in the collection. A target that cannot
@@ -93,6 +94,9 @@ func ScanLinkTargets(
 	}
 	defer release()
 	covered, pending := maps.Clone(update.Targets), update.Targets
+	if selectsLink != nil {
+		clear(covered)
+	}
 	update.ConfirmsEpoch, update.IsIndexEmpty = false, false
 	tree := NewCurrentTree(OriginTree{Updater: u, Collection: update.Collection, Job: job}, func(targets map[string]scan.Scope) (err error) {
 		update.Targets = targets

@@ -1,12 +1,18 @@
 package archived
 
 import (
+	"bytes"
 	"errors"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/index"
 )
+
+// maxReplacedPathCount bounds one log entry.
+const maxReplacedPathCount = 128
 
 // ListArchivedChanges returns pb.IndexChanges.archived_change_indexes for batch, in the order of index.PackChanges.
 func ListArchivedChanges(durability kv.Reader, batch *pb.ChangeBatch) (changeIndexes []uint32, _ error) {
@@ -28,4 +34,47 @@ func ListArchivedChanges(durability kv.Reader, batch *pb.ChangeBatch) (changeInd
 		}
 	}
 	return changeIndexes, errors.Join(err, records.Close())
+}
+
+// ListReplacedPaths returns paths from start on whose entry differs from their last archived version, and that have no last
+// hash. nextStart is nil after the last of them.
+func ListReplacedPaths(shard, durability kv.Reader, collectionID uint64, start []byte) (paths [][]byte, nextStart []byte, err error) {
+	records, err := contentstate.NewArchiveCursor(durability, collectionID)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer func() { err = errors.Join(err, records.Close()) }()
+	r, err := newResolver(shard, records, &pb.Collection{Id: collectionID})
+	if err != nil {
+		return nil, nil, err
+	}
+	defer func() { err = errors.Join(err, r.Close()) }()
+	for path, found := records.Seek(start); found; path, found = records.Seek(names.AppendSuccessor(nil, path)) {
+		if path = bytes.Clone(path); len(paths) == maxReplacedPathCount {
+			return paths, path, nil
+		}
+		if isReplaced, err := r.hasUnrecordedReplacement(path); err != nil {
+			return nil, nil, err
+		} else if isReplaced {
+			paths = append(paths, path)
+		}
+	}
+	return paths, nil, nil
+}
+
+func (r *resolver) hasUnrecordedReplacement(path []byte) (bool, error) {
+	hash, err := r.entries.FindHashAmongDeleted(path)
+	if hash == nil || err != nil {
+		return false, err
+	}
+	leaf, _, err := r.records.FindRecords(path)
+	if leaf == nil || err != nil {
+		return false, err
+	}
+	var file pb.FileVersion
+	if err := index.DecodeVersion(leaf.GetPackedVersion(), &file); err != nil || bytes.Equal(file.Hash, hash) {
+		return false, err
+	}
+	lastHash, err := r.lastHashes.FindHash(path)
+	return lastHash == nil, err
 }

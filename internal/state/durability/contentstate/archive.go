@@ -24,6 +24,7 @@ import (
 var parentHash = make([]byte, keyspace.HashSize)
 
 // ArchiveRecord is a snapshot ID, and that snapshot's entry as a packed version of package index. It may be empty.
+// The record of a version that is only held as the target of a link has the snapshot ID 0, and no cursor returns it.
 type ArchiveRecord []byte
 
 // GetSnapshotID returns 0 for an empty record.
@@ -78,7 +79,7 @@ func (c *ArchiveCursor) FindRecords(path []byte) (leaf, parent ArchiveRecord, er
 // FindVersionRecord returns a copy of the record of one version of path, or nil.
 func (c *ArchiveCursor) FindVersionRecord(path, hash []byte) (record ArchiveRecord, err error) {
 	err = c.records.scanPath(path, func(key, value []byte) error {
-		if bytes.HasSuffix(key, hash) {
+		if bytes.HasSuffix(key, hash) && ArchiveRecord(value).GetSnapshotID() != 0 {
 			record = bytes.Clone(value)
 		}
 		return nil
@@ -121,6 +122,10 @@ func (u *collectionUpdate) archiveVersions(command *pb.ArchiveVersionsCommand) e
 		return err
 	}
 	var heldPaths [][]byte
+	snapshotID := command.SnapshotId
+	if command.IsUnlisted {
+		snapshotID = 0
+	}
 	for i, file := range command.Files {
 		file.CollectionId = u.collectionID
 		hash := parentHash
@@ -137,8 +142,8 @@ func (u *collectionUpdate) archiveVersions(command *pb.ArchiveVersionsCommand) e
 		}
 		key := encodeArchiveKey(u.collectionID, file.Path, hash)
 		previous, _, err := u.Tx.Get(key)
-		if err == nil && ArchiveRecord(previous).GetSnapshotID() < command.SnapshotId {
-			err = u.SetValue(key, index.AppendVersion(keyspace.AppendNumbers(nil, command.SnapshotId), file))
+		if err == nil && (len(previous) == 0 || ArchiveRecord(previous).GetSnapshotID() < snapshotID) {
+			err = u.SetValue(key, index.AppendVersion(keyspace.AppendNumbers(nil, snapshotID), file))
 		}
 		if err != nil {
 			return err

@@ -11,7 +11,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
-	"github.com/fedstore/fedstore/internal/server/core/archived"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/linktargets"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/listing"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
@@ -211,19 +210,7 @@ func (e *evaluation) markUnconfirmed(group raftgroup.ID) {
 func (e *evaluation) openCursor(ctx context.Context, collection *pb.Collection) (hashCursor, error) {
 	project := e.resolved.Project
 	if project == nil {
-		var archive kv.Reader
-		if e.purpose != pb.ReadPurpose_READ_PURPOSE_ORIGIN {
-			archive = e.Replica.GetReader(raftgroup.Durability)
-		}
-		// Until a scan has followed an unpublish, nothing shows which archived versions have been replaced meanwhile.
-		if archive != nil && collection.Incarnation > 0 {
-			if pending, err := index.FindPendingScan(e.GetShardReader(collection), collection); err != nil {
-				return nil, err
-			} else if pending == pb.PendingScan_PENDING_SCAN_EMPTIED {
-				archive = nil
-			}
-		}
-		return archived.NewCursor(e.GetShardReader(collection), archive, collection)
+		return e.openCollectionCursor(collection)
 	}
 	if err := e.WaitForItems(ctx, project, []raftgroup.ID{raftgroup.GetIndexID(collection.Shard)}); err != nil {
 		return nil, err

@@ -118,6 +118,29 @@ func TestCollectionReaderGetsNoArchivedVersionUntilARepublishHasScanned(t *testi
 	publishPhase(pb.ScanPhase_SCAN_PHASE_FILLING)
 	require.Equal(t, errcode.Corrupt, f.GetFileCode(catalogtest.Bob, "data", catalogtest.Keys, file, 0))
 	require.Empty(t, f.GetPackSeeds(catalogtest.Bob, "data", stripeID))
+	f.PublishBatches(&pb.ChangeBatch{CollectionId: file.CollectionId, SkippedPaths: [][]byte{file.Path}, ScanPhase: pb.ScanPhase_SCAN_PHASE_COMPLETE.Enum()})
+	require.Equal(t, errcode.Corrupt, f.GetFileCode(catalogtest.Bob, "data", catalogtest.Keys, file, 0))
+	require.Empty(t, f.GetPackSeeds(catalogtest.Bob, "data", stripeID))
 	publishPhase(pb.ScanPhase_SCAN_PHASE_COMPLETE)
 	require.Equal(t, errcode.OK, f.GetFileCode(catalogtest.Bob, "data", catalogtest.Keys, file, 0))
+}
+
+// The replacement precedes the archive record here, so that the shard has no last hash, as under federation version 4.
+func TestUnpublishKeepsAnUnrecordedReplacementInEffect(t *testing.T) {
+	f := catalogtest.NewFixture(t)
+	id := f.RegisterCollection("data")
+	replaced, kept := catalogtest.NewFile(id, "a", 1), catalogtest.NewFile(id, "b", 1)
+	f.PublishFiles(replaced, kept)
+	f.SaveFiles(replaced, kept)
+	f.PublishFiles(catalogtest.NewFile(id, "a", 2))
+	archive := &pb.ArchiveVersionsCommand{Files: []*pb.FileVersion{replaced, kept}, SnapshotId: 1}
+	_, err := f.Stripes.ChangeSnapshots(id, &pb.SnapshotCommand{Command: &pb.SnapshotCommand_ArchiveVersions{ArchiveVersions: archive}})
+	require.NoError(t, err)
+	grantCollection(t, f, "data", &pb.Grant{User: catalogtest.Bob.GetAddress()})
+	_, err = f.ConnectClients(catalogtest.Alice).UnpublishCollection(f.Ctx, &pb.ChangeNameRequest{Name: "data"})
+	require.NoError(t, err)
+	f.RegisterCollection("data")
+	f.PublishFiles(catalogtest.NewFile(id, "c", 1))
+	require.Equal(t, errcode.Corrupt, f.GetFileCode(catalogtest.Bob, "data", catalogtest.Keys, replaced, 0))
+	require.Equal(t, errcode.OK, f.GetFileCode(catalogtest.Bob, "data", catalogtest.Keys, kept, 0))
 }

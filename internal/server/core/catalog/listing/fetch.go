@@ -67,6 +67,7 @@ func sendFetchPages(ctx context.Context, r *view.Request, message *pb.ResolveFet
 				return err
 			}
 			fetchPage.Version, fetchPage.MayMissRenames = listQuery.Version, result.mayMissRenames
+			fetchPage.UnconfirmedPaths, listQuery.unconfirmedPaths = listQuery.unconfirmedPaths, nil
 			if err := send(fetchPage); err != nil {
 				return err
 			}

@@ -26,6 +26,10 @@ const (
 
 // Query selects entries of a name.
 type Query struct {
+	// unconfirmedPaths is that of pb.FetchPage. hasOpenDeletions is set if a running scan has deleted some of them.
+	unconfirmedPaths [][]byte
+	hasOpenDeletions bool
+
 	// Path is a file or a subtree.
 	Path []byte
 	// StartAfter is the last path of the previous page. A trailing slash also skips its subtree.

@@ -3,8 +3,10 @@ package listing
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/version"
@@ -15,6 +17,9 @@ import (
 // The end of a listing claims that the collection has no further file. This file has the conditions of that claim: all
 // pages are of one publication in one history, and a scan has filled its index.
 
+// maxOpenDeletionBytes bounds pb.FetchPage.unconfirmed_paths.
+const maxOpenDeletionBytes = 1 << 20
+
 const scanRemedy = "wait for its agent, or have its owner run 'fedstore publish'"
 
 // pinCollection sets q.Version.Collection at the first page, and later fails if a restore or an unpublication has followed that.
@@ -23,10 +28,6 @@ func (q *Query) pinCollection(core *view.Core, collection *pb.Collection) error 
 	switch {
 	case expected == nil:
 		deletion, err := getDeletion(core, collection)
-		if deletion.IsOpen && q.isForMirror() {
-			return errcode.New(errcode.Unavailable, "a scan of collection %q has deleted paths, and may have yet to add them under "+
-				"new names: %s", collection.Name, scanRemedy)
-		}
 		q.Version.Collection = &pb.CollectionVersion{
 			Id: collection.Id, Incarnation: collection.Incarnation, AccessIndex: accessIndex, DeletionIndex: deletion.LogIndex,
 		}
@@ -42,6 +43,21 @@ func (q *Query) pinCollection(core *view.Core, collection *pb.Collection) error 
 	return errcode.New(errcode.VersionChanged, "collection %q was unpublished while it was read", collection.Name)
 }
 
+// loadUnconfirmedPaths follows the read of the last deletion, so that mayMissRenames covers each later one, and the
+// end of a pending scan, which stores the skipped paths.
+func (q *Query) loadUnconfirmedPaths(core *view.Core, collection *pb.Collection) error {
+	shard := core.GetShardReader(collection)
+	deletedPaths, err := index.ListOpenDeletions(shard, collection.Id, q.Path, maxOpenDeletionBytes)
+	if errors.Is(err, index.ErrTooManyDeletions) {
+		return errcode.New(errcode.Unavailable, "a scan of collection %q has deleted many paths, and may have yet to add them under "+
+			"new names: %s", collection.Name, scanRemedy)
+	}
+	skippedPaths, skippedErr := index.ListSkippedPaths(shard, collection.Id)
+	skippedPaths = slices.DeleteFunc(skippedPaths, func(path []byte) bool { return !names.IsWithin(path, q.Path) && !names.IsWithin(q.Path, path) })
+	q.unconfirmedPaths, q.hasOpenDeletions = append(deletedPaths, skippedPaths...), len(deletedPaths) > 0
+	return errors.Join(err, skippedErr)
+}
+
 // isForMirror reports whether q, a query of a collection, reads the current files for `fetch --mirror`.
 func (q *Query) isForMirror() bool {
 	return q.requiresScannedIndex && q.includeExtents && !q.SelectsSnapshot()
@@ -55,13 +71,14 @@ func getDeletion(core *view.Core, collection *pb.Collection) (index.Deletion, er
 	return index.GetDeletion(core.GetShardReader(collection), collection.Id)
 }
 
-// mayMissRenames reports whether the collection of a query for a mirror may have lost an entry since the first page.
+// mayMissRenames reports whether the collection of a query for a mirror may have lost an entry since the first page, or
+// in a scan that had not ended then.
 func (q *Query) mayMissRenames(core *view.Core, resolved *view.Resolution) (bool, error) {
 	if resolved.Project != nil || !q.isForMirror() {
 		return false, nil
 	}
 	deletion, err := getDeletion(core, resolved.Collection)
-	return deletion.LogIndex != q.Version.Collection.DeletionIndex, err
+	return q.hasOpenDeletions || deletion.LogIndex != q.Version.Collection.DeletionIndex, err
 }
 
 // requirePublished fails if q selects the current files of an unpublished collection. An agent lists the index itself.
@@ -120,7 +137,8 @@ func hasPendingScan(ctx context.Context, r *view.Request, collection *pb.Collect
 	}
 	pending, err := index.FindPendingScan(r.GetShardReader(collection), collection)
 	deletion, deletionErr := getDeletion(r.Core, collection)
-	return pending != pb.PendingScan_PENDING_SCAN_NONE || deletion.IsOpen, errors.Join(err, deletionErr)
+	skippedPaths, skippedErr := index.ListSkippedPaths(r.GetShardReader(collection), collection.Id)
+	return pending != pb.PendingScan_PENDING_SCAN_NONE || deletion.IsOpen || len(skippedPaths) > 0, errors.Join(err, deletionErr, skippedErr)
 }
 
 // readCheckedPage is ReadPage for a reader that takes the last page for the end of the name.
@@ -128,11 +146,17 @@ func readCheckedPage(r *view.Request, resolved *view.Resolution, query *Query) (
 	if err := query.requirePublished(r, resolved); err != nil {
 		return nil, err
 	}
+	isFirstPage := query.Version.GetCollection() == nil
 	if err := query.pinSource(r, resolved); err != nil {
 		return nil, err
 	}
 	if err := query.requireWholeIndex(r.Core, resolved); err != nil {
 		return nil, err
+	}
+	if isFirstPage && resolved.Project == nil && query.isForMirror() {
+		if err := query.loadUnconfirmedPaths(r.Core, resolved.Collection); err != nil {
+			return nil, err
+		}
 	}
 	result, err := ReadPage(r.Core, resolved, query)
 	if err != nil {

@@ -102,17 +102,61 @@ func TestMirrorLearnsOfADeletionDuringItsListing(t *testing.T) {
 	}
 }
 
-func TestMirrorWaitsForTheScanThatRenamesAFile(t *testing.T) {
+// listUnconfirmedPaths returns those of a mirror's listing of path.
+func listUnconfirmedPaths(t *testing.T, f *catalogtest.Fixture, path string) (paths []string, mayMissRenames bool) {
+	t.Helper()
+	request := &pb.ResolveFetchRequest{Name: "data", Path: []byte(path), RequiresScannedIndex: true}
+	require.NoError(t, resolveFetch(f.Ctx, &view.Request{Core: f.Core, Caller: catalogtest.Alice}, request, func(page *pb.FetchPage) error {
+		for _, unconfirmed := range page.UnconfirmedPaths {
+			paths = append(paths, string(unconfirmed))
+		}
+		mayMissRenames = mayMissRenames || page.MayMissRenames
+		return nil
+	}))
+	return paths, mayMissRenames
+}
+
+func TestMirrorLearnsTheDeletionsOfARunningScanWithinItsPath(t *testing.T) {
 	f := catalogtest.NewFixture(t)
-	id, request := publishTwoPages(f), &pb.ResolveFetchRequest{Name: "data", RequiresScannedIndex: true}
+	id := publishTwoPages(f)
+	requirePaths := func(path string, expected ...string) {
+		t.Helper()
+		paths, mayMissRenames := listUnconfirmedPaths(t, f, path)
+		require.Equal(t, expected, paths)
+		require.Equal(t, len(expected) > 0, mayMissRenames)
+	}
 	for _, batch := range []*pb.ChangeBatch{{DeletedPaths: [][]byte{[]byte("z")}}, {Files: []*pb.FileVersion{catalogtest.NewFile(id, "a", 1)}}} {
 		batch.CollectionId, batch.ScanPhase = id, pb.ScanPhase_SCAN_PHASE_UPDATING.Enum()
 		f.PublishBatches(batch)
-		_, err := f.ResolveFetch(catalogtest.Alice, request)
-		catalogtest.RequireCode(t, errcode.Unavailable, err)
+		requirePaths("", "z")
+		requirePaths("f0000")
 	}
 	f.RequireListing(catalogtest.Alice, &pb.ListRequest{Name: "data", Path: []byte("a"), RequiresScannedIndex: true}, "a=1")
 	f.PublishBatches(&pb.ChangeBatch{CollectionId: id, ScanPhase: pb.ScanPhase_SCAN_PHASE_UPDATED.Enum()})
-	_, err := f.ResolveFetch(catalogtest.Alice, request)
-	require.NoError(t, err)
+	requirePaths("")
+	f.PublishBatches(&pb.ChangeBatch{CollectionId: id, DeletedPaths: [][]byte{[]byte("a")}, ScanPhase: pb.ScanPhase_SCAN_PHASE_UPDATING.Enum()})
+	requirePaths("", "a")
+}
+
+func TestSkippedPathsOfARepublishStayUnconfirmedUntilTheyAreIndexed(t *testing.T) {
+	f := catalogtest.NewFixture(t)
+	id := f.RegisterCollection("data")
+	requireAfterScan := func(phase pb.ScanPhase, indexedPath string, skipped []string, expected ...string) {
+		t.Helper()
+		batch := &pb.ChangeBatch{CollectionId: id, Files: []*pb.FileVersion{catalogtest.NewFile(id, indexedPath, 1)}, ScanPhase: &phase}
+		for _, path := range skipped {
+			batch.SkippedPaths = append(batch.SkippedPaths, []byte(path))
+		}
+		f.PublishBatches(batch)
+		paths, _ := listUnconfirmedPaths(t, f, "")
+		require.Equal(t, expected, paths)
+	}
+	const complete = pb.ScanPhase_SCAN_PHASE_COMPLETE
+	requireAfterScan(complete, "a", []string{"raw"})
+	require.NoError(t, unpublishData(f))
+	f.RegisterCollection("data")
+	requireAfterScan(complete, "a", []string{"live.db", "raw"}, "live.db", "raw")
+	requireAfterScan(pb.ScanPhase_SCAN_PHASE_UPDATING, "live.db", nil, "raw")
+	requireAfterScan(complete, "a", []string{"other", "raw/b"}, "raw/b")
+	requireAfterScan(complete, "a", nil)
 }

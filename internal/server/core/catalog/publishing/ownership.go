@@ -71,6 +71,9 @@ func approveTransfer(ctx context.Context, core *view.Core, administrator princip
 }
 
 func (s *Service) UnpublishCollection(ctx context.Context, message *pb.ChangeNameRequest) (*pb.ChangeNameResponse, error) {
+	if err := recordReplacedVersions(ctx, s.core, message.Name); err != nil {
+		return nil, err
+	}
 	command := &pb.SharingCommand{Command: &pb.SharingCommand_UnpublishCollection{UnpublishCollection: &pb.Empty{}}}
 	result, position, err := changeName(ctx, s.core, message, command, view.ReaderRoles...)
 	if err != nil {

@@ -1,6 +1,7 @@
 package archives
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -158,6 +159,9 @@ func isSubtreeArchived(reader kv.Reader, current *archived.Cursor, path []byte, 
 		}
 		if durableCopy, err := contentstate.GetCopy(reader, file.CollectionId, file.Path, file.Hash); !durableCopy.GetIsArchived() {
 			return false, err
+		}
+		if !current.IsArchived(bytes.Clone(file.Path)) {
+			return false, nil // It is only held as the target of a link.
 		}
 		if entryCount++; entryCount%local.MaxPagePathCount == 0 {
 			if err := reportProgress(); err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
@@ -29,6 +30,10 @@ func (s *Service) HoldArchive(request *pb.ArchiveRequest, stream progressStream)
 	collection, err := s.requireCollection(stream.Context(), request.Collection, request.Path)
 	if err != nil {
 		return err
+	}
+	if len(request.LinkTargets) > 0 && s.replica.GetVersion(raftgroup.Durability) < version.V5 {
+		return errcode.New(errcode.Unavailable, "holding the targets of symbolic links needs federation version 5; "+
+			"finish the upgrade, or archive a path that has them")
 	}
 	// The record comes first, because a hold takes effect even if its caller has left.
 	if err := s.callers.RecordChange(collection.Owner, "archive", collection, listSubtrees(request)); err != nil {
@@ -47,7 +52,7 @@ func (s *Service) HoldArchive(request *pb.ArchiveRequest, stream progressStream)
 				for pathBytes := 0; count < min(len(entries), contentstate.MaxCopyBatchSize) && pathBytes < maxPagePathBytes; count++ {
 					pathBytes += len(entries[count].Path)
 				}
-				if err := s.holdEntries(ctx, collection, request.SnapshotId, entries[:count], progress); err != nil {
+				if err := s.holdEntries(ctx, collection, request, entries[:count], progress); err != nil {
 					return err
 				}
 				entries = entries[count:]
@@ -81,12 +86,14 @@ func (r *pageReader) listAncestors(files []*pb.FileVersion) (parents []*pb.FileV
 }
 
 func (s *Service) holdEntries(
-	ctx context.Context, collection *pb.Collection, snapshotID uint64, entries []*pb.FileVersion, progress *pb.ArchiveProgress,
+	ctx context.Context, collection *pb.Collection, request *pb.ArchiveRequest, entries []*pb.FileVersion, progress *pb.ArchiveProgress,
 ) error {
 	for _, entry := range entries {
 		entry.CollectionId = 0
 	}
-	hold := &pb.SnapshotCommand_ArchiveVersions{ArchiveVersions: &pb.ArchiveVersionsCommand{Files: entries, SnapshotId: snapshotID}}
+	hold := &pb.SnapshotCommand_ArchiveVersions{ArchiveVersions: &pb.ArchiveVersionsCommand{
+		Files: entries, SnapshotId: request.SnapshotId, IsUnlisted: len(request.LinkTargets) > 0,
+	}}
 	result, logIndex, err := s.replica.ProposeCommand(ctx, &pb.DurabilityCommand{
 		Command: &pb.DurabilityCommand_Snapshot{Snapshot: &pb.SnapshotCommand{CollectionId: collection.Id, Command: hold}},
 	})

@@ -119,8 +119,9 @@ func (r *pageReader) findEntry(path []byte) (_ *pb.FileVersion, isMissing bool, 
 	return file, entry.IsMissing() || entry.IsUnstable(), err
 }
 
+// isOldEnough is true for each target of a selected link.
 func (r *pageReader) isOldEnough(file *pb.FileVersion) bool {
-	return r.request.ModifiedBeforeNs == nil || file.MtimeNs < *r.request.ModifiedBeforeNs
+	return r.request.ModifiedBeforeNs == nil || len(r.request.LinkTargets) > 0 || file.MtimeNs < *r.request.ModifiedBeforeNs
 }
 
 // listSelectedFiles returns one page of the snapshot's selected entries that the index still has, and adds those that cannot

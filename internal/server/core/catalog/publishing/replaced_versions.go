@@ -1,0 +1,50 @@
+package publishing
+
+import (
+	"context"
+	"errors"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/server/core/archived"
+	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
+)
+
+// recordReplacedVersions precedes an unpublication of name, which deletes the index's entries. For an archived version that
+// was replaced before version.V5, such an entry is the only record of the replacement.
+func recordReplacedVersions(ctx context.Context, core *view.Core, name string) error {
+	r, err := core.BeginDirectRequest(ctx, view.ReaderRoles...)
+	if err != nil {
+		return err
+	}
+	user, err := r.GetCallerUser(ctx)
+	if err != nil {
+		return err
+	}
+	if err := r.ApplyConsistency(ctx, &pb.Consistency{Linearizable: true}, raftgroup.Access); err != nil {
+		return err
+	}
+	collection, err := sharing.GetOwnedCollection(core.Replica.GetReader(raftgroup.Access), user, name)
+	if errcode.IsRefusal(err) {
+		return nil // The command reports that.
+	} else if err != nil {
+		return err
+	}
+	shardID := raftgroup.GetIndexID(collection.Shard)
+	if core.Replica.GetVersion(shardID) < version.V5 {
+		return nil
+	}
+	// The replacements precede the activation that this replica of the shard has applied.
+	for start := []byte{}; start != nil && err == nil; {
+		target := &pb.IndexIncarnation{CollectionId: collection.Id, PublisherId: collection.PublisherId}
+		target.ReplacedPaths, start, err = archived.ListReplacedPaths(
+			core.GetShardReader(collection), core.Replica.GetReader(raftgroup.Durability), collection.Id, start)
+		if err = errors.Join(err, ctx.Err()); err == nil && len(target.ReplacedPaths) > 0 {
+			err = core.ProposeIndex(ctx, collection.Shard, &pb.IndexCommand{Command: &pb.IndexCommand_ClearCollection{ClearCollection: target}})
+		}
+	}
+	return err
+}
