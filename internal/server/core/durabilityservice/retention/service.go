@@ -5,7 +5,9 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"time"
 
+	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/backups"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers"
@@ -25,6 +27,7 @@ type Service struct {
 	// visibilityCache has the project versions that sweeps and prunes have read.
 	visibilityCache visibilityCache
 	clockHistory    clockHistory
+	state           *statedir.Store
 }
 
 // NewService returns the Service of a core.
@@ -32,16 +35,19 @@ func NewService(
 	runtime *node.Runtime, replica *local.Replica, authorizer *callers.Authorizer, manifestService *manifests.Service,
 	requester *backups.Requester,
 ) *Service {
-	return &Service{
+	s := &Service{
 		replica: replica, callers: authorizer, manifests: manifestService, backups: requester,
-		logger: runtime.Logger, trust: runtime.Trust,
+		logger: runtime.Logger, trust: runtime.Trust, state: runtime.State,
 	}
+	s.loadClockHistory(time.Now())
+	return s
 }
 
 // RunLoops sweeps and deletes until ctx ends.
 func (s *Service) RunLoops(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { s.runRetention(ctx) })
+	loops.Go(func() { s.runClockSaves(ctx) })
 	loops.Go(func() { s.runFutureReleases(ctx) })
 	loops.Go(func() { s.runSweeps(ctx) })
 	loops.Go(func() { s.runPendingMarks(ctx) })
