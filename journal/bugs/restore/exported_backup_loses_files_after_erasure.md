@@ -44,7 +44,7 @@ format 1 by its hash rather than its path, and also links it to a blob of the ba
 
 The tests had passed every manifest to the restore, also those of which no store has a copy. They now pass only the marked ones.
 
-**What remains** is reported by `core restore` as lost: a copy omits blobs beyond 16,384 further ranges, compactions by cbb6760 left no
+**What remains** is reported by `core restore` as lost: a copy omits blobs beyond [1,048,576 further ranges](manifest_copy_omits_fragmented_blobs.md), compactions by cbb6760 left no
 copies, and a record of format 1 is found only with the same blocks.
 
 **Tests.** `TestRestoreFollowsSuccessiveCompactions`, `TestCopiedManifestsEndTheRetentionOfSources`,

@@ -17,8 +17,27 @@ import (
 // stores of their stripes get copies of the manifests too, and each copy describes the blobs whose roots it has. A
 // restore replaces the backup's blob with such a one, also after any number of compactions.
 
-// maxCopiedRangeCount bounds the ranges in a manifest's copy, beyond one for each blob, to about 300 KiB.
-const maxCopiedRangeCount = 1 << 14
+// These bound the ranges in a manifest's copy, beyond one for each blob.
+const (
+	// maxCopiedRangeCount ranges take at most 40 MiB, which fits one message.
+	maxCopiedRangeCount = 1 << 20
+	// maxTrimmedRangeCount ranges take about 300 KiB.
+	maxTrimmedRangeCount = 1 << 14
+)
+
+// TrimManifestCopy returns manifest without the blobs that exceed maxTrimmedRangeCount, or nil if none does.
+func TrimManifestCopy(manifest *pb.ManifestCopy) *pb.ManifestCopy {
+	blobByOffset, rangeCount := map[uint64]*pb.Blob{}, 0
+	for _, offset := range slices.Sorted(maps.Keys(manifest.Blobs)) {
+		if blob := manifest.Blobs[offset]; rangeCount+len(blob.Ranges)-1 <= maxTrimmedRangeCount {
+			blobByOffset[offset], rangeCount = blob, rangeCount+len(blob.Ranges)-1
+		}
+	}
+	if len(blobByOffset) == len(manifest.Blobs) {
+		return nil
+	}
+	return &pb.ManifestCopy{Stripe: manifest.Stripe, Items: manifest.Items, Blobs: blobByOffset}
+}
 
 // getOriginRecord returns the origin address of the record of item, which has format 2.
 func getOriginRecord(item *pb.PackItem) *pb.BlobRange {

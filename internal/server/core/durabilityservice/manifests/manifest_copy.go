@@ -23,6 +23,9 @@ import (
 // manifestCopyTimeout bounds the delay of a switch by one target. Its stores have just acknowledged their uploads.
 const manifestCopyTimeout = 5 * time.Second
 
+// completeCopyTimeout bounds a copy with many ranges before the deletion of its sources.
+const completeCopyTimeout = time.Minute
+
 // maxConcurrentManifestCount keeps the manifests in flight, of up to 1 MiB each, within manifestCopyTimeout.
 const maxConcurrentManifestCount = 8
 
@@ -43,14 +46,18 @@ func (s *Service) CopyTargetManifests(ctx context.Context, request *pb.SwitchStr
 			stripe.SessionId != request.SessionId {
 			return false, err
 		}
-		areCopied = s.sendManifestCopy(ctx, manifest) >= contentstate.RequiredBackupCount && areCopied
+		areCopied = s.sendManifestCopy(ctx, manifest, manifestCopyTimeout) >= contentstate.RequiredBackupCount && areCopied
 	}
 	return areCopied, nil
 }
 
 // CopyManifests sends the manifests of those stripes that still exist to their stores, for at most manifestCopyTimeout.
 func (s *Service) CopyManifests(ctx context.Context, stripeIDs []uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, manifestCopyTimeout)
+	return s.copyManifests(ctx, stripeIDs, manifestCopyTimeout)
+}
+
+func (s *Service) copyManifests(ctx context.Context, stripeIDs []uint64, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var tasks errgroup.Group
 	tasks.SetLimit(maxConcurrentManifestCount)
@@ -61,7 +68,7 @@ func (s *Service) CopyManifests(ctx context.Context, stripeIDs []uint64) error {
 		tasks.Go(func() error {
 			manifest, err := s.getManifestCopy(stripeID)
 			if manifest != nil && err == nil {
-				s.sendManifestCopy(ctx, manifest)
+				s.sendManifestCopy(ctx, manifest, timeout)
 			}
 			return err
 		})
@@ -94,7 +101,7 @@ func (s *Service) CopySuccessorManifests(ctx context.Context, switchIndex uint64
 	state.Close()
 	for batch := range slices.Chunk(slices.Sorted(maps.Keys(isSuccessor)), maxConcurrentManifestCount) {
 		if err == nil {
-			err = errors.Join(s.CopyManifests(ctx, batch), ctx.Err())
+			err = errors.Join(s.copyManifests(ctx, batch, completeCopyTimeout), ctx.Err())
 		}
 	}
 	return err
@@ -128,8 +135,19 @@ func (s *Service) getManifestCopy(stripeID uint64) (*pb.ManifestCopy, error) {
 	return contentstate.GetManifestCopy(state, state.Table, stripeID)
 }
 
-func (s *Service) sendManifestCopy(ctx context.Context, manifest *pb.ManifestCopy) (siteCount int32) {
-	ctx, cancel := context.WithTimeout(ctx, manifestCopyTimeout)
+// sendManifestCopy returns the number of sites that have saved all of manifest. One with many ranges follows its trimmed
+// form, which a slow link still carries, and gets completeTimeout.
+func (s *Service) sendManifestCopy(ctx context.Context, manifest *pb.ManifestCopy, completeTimeout time.Duration) (siteCount int32) {
+	trimmed := contentstate.TrimManifestCopy(manifest)
+	if trimmed == nil {
+		return s.sendToStores(ctx, manifest, manifestCopyTimeout)
+	}
+	s.sendToStores(ctx, trimmed, manifestCopyTimeout)
+	return s.sendToStores(ctx, manifest, completeTimeout)
+}
+
+func (s *Service) sendToStores(ctx context.Context, manifest *pb.ManifestCopy, timeout time.Duration) (siteCount int32) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var savedCount atomic.Int32
 	var calls sync.WaitGroup
