@@ -1,14 +1,18 @@
 package store
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/disklabel"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/server/store/correction"
 	"github.com/fedstore/fedstore/internal/server/store/disk"
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
 )
@@ -72,4 +76,37 @@ func TestDiskIsMarkedWhileItIsRemoved(t *testing.T) {
 		})
 		require.False(t, disklabel.IsRemoved(f.diskPaths[1]))
 	}
+}
+
+func TestDiskLosesItsConfirmationWhileAFragmentCannotBeChecked(t *testing.T) {
+	f := newMaintenanceFixture(t)
+	for diskIndex, checkStripe := range []func(*pb.Stripe) error{
+		func(*pb.Stripe) error { return f.reconcileDisks() },
+		func(stripe *pb.Stripe) error {
+			return f.server.corrector.CorrectStripe(t.Context(), stripe.Id, correction.CorrectAll)
+		},
+	} {
+		stripe, before := f.commitStripe(5000, false), f.server.disks.GetReports()
+		f.system.startRecording(func(call operation) error {
+			if call.kind == "open" && call.path == f.getFragmentPath(stripe, diskIndex) {
+				return &fs.PathError{Op: call.kind, Path: call.path, Err: syscall.ENOMEM}
+			}
+			return nil
+		})
+		require.Error(t, checkStripe(stripe))
+		for i, after := range f.server.disks.GetReports() {
+			require.Equal(t, i != diskIndex, before[i].AttachmentId == after.AttachmentId, "disk %d in case %d", i, diskIndex)
+		}
+	}
+	f.system.startRecording(nil)
+}
+
+// An expected failure: see journal/bugs/stores-and-repair/unchecked_fragments_count_as_margin.md.
+func TestOverdueReconciliationWithdrawsConfirmations(t *testing.T) {
+	f := newMaintenanceFixture(t)
+	before := f.server.disks.GetReports()[0].AttachmentId
+	f.server.reconciler.RecordPass(time.Now(), 0)
+	require.NotEmpty(t, f.server.reconciler.ListWarnings(time.Now()))
+	require.Equal(t, before, f.server.disks.GetReports()[0].AttachmentId, "the expected failure is absent; update docs/operations/runbooks.md")
+	t.Skip("expected failure: an overdue pass only warns")
 }

@@ -27,4 +27,5 @@ no node can tell them apart. They are reconciled at each start.
 
 **Test.** `TestClonedStore` claims with the instance and the credentials of a running store, and fails without the fix.
 `TestOneProcessIsNeverReportedAsDuplicated` and `TestSecondProcessOfAnInstanceIsDetected` cover the core's rule. No real
-virtual machine was cloned.
+virtual machine was cloned. `TestReversionWithinOneClaimOrAcrossARestartIsDetected` is the remainder's expected failure. A write counter in
+each claim would miss the writes after the last claim, so acknowledgements would have to carry it too.

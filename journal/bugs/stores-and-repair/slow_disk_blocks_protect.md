@@ -14,6 +14,6 @@ knows and the log lacks. With this change alone the script took 150 s, since of 
 second one counted towards the three that make a disk slow. Now each probe of over 10 s counts, and it took 79 s.
 
 **Cost.** Until the third slow probe, a save that uses the disk still waits, and may time out. Afterwards, a save does not
-notice a failure of that disk that its store has not detected yet.
+notice a failure of that disk that its store has not detected yet; `TestDiskCheckNoticesTheFailureOfASlowDisk` is an expected failure.
 
 **Tests.** `TestDiskCheckDoesNotWaitForASlowDisk` and `hang/slow_disk_blocks_protect.py`.

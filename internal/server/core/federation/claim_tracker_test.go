@@ -54,3 +54,14 @@ func TestSecondProcessOfAnInstanceIsDetected(t *testing.T) {
 	}))
 	require.True(t, tracker.recordClaim(testStore, testHolderID, newHolderClaim(7, 70)), "the copy that was ahead")
 }
+
+// An expected failure: see journal/bugs/sites-and-identity/memory_clone_is_not_fenced.md.
+func TestReversionWithinOneClaimOrAcrossARestartIsDetected(t *testing.T) {
+	const message = "the expected failure is absent; update the journal"
+	var tracker, restarted claimTracker
+	require.False(t, tracker.recordClaim(testStore, testHolderID, newHolderClaim(5, 50)))
+	// The store acknowledges a group, and is then reverted to a snapshot that follows claim 5.
+	require.False(t, tracker.recordClaim(testStore, testHolderID, newHolderClaim(6, 60)), message)
+	require.False(t, restarted.recordClaim(testStore, testHolderID, newHolderClaim(4, 40)), message)
+	t.Skip("expected failure: a claim does not count the store's writes, and a restarted core has no earlier claim")
+}

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"slices"
 	"sync"
@@ -240,12 +239,9 @@ func (c *Corrector) correctLockedStripe(
 	var verificationError error
 	knownDiskIDs, hasAbsentDisk := c.getFaultyDisks(stripeID), false
 	for fragmentIndex, failure := range fragment.VerifyGroup(ctx, c.disks, location) {
-		if disk.IsInconclusive(failure) {
-			verificationError = failure
-		}
 		diskID := location.Group.GetFragments()[fragmentIndex].GetDiskId()
-		if errors.Is(failure, fs.ErrPermission) {
-			faultyDiskIDs = append(faultyDiskIDs, diskID)
+		if disk.IsInconclusive(failure) {
+			faultyDiskIDs, verificationError = append(faultyDiskIDs, diskID), failure
 		}
 		target, err := c.disks.GetWritable(diskID)
 		if err != nil && (disk.IsDamage(failure) || failure != nil && slices.Contains(knownDiskIDs, diskID)) {
@@ -264,10 +260,8 @@ func (c *Corrector) correctLockedStripe(
 			})
 			c.disks.RecordDamage(target, mismatch != nil)
 			damagedIndexes, faultyDiskIDs = append(damagedIndexes, fragmentIndex), append(faultyDiskIDs, diskID)
-		} else if slices.Contains(knownDiskIDs, diskID) {
+		} else if slices.Contains(knownDiskIDs, diskID) || disk.IsResourceError(err) {
 			faultyDiskIDs, verificationError = append(faultyDiskIDs, diskID), err
-		} else if disk.IsResourceError(err) {
-			verificationError = err
 		} else {
 			hasAbsentDisk = true
 		}

@@ -261,3 +261,16 @@ func TestLabelKeepsItsFormatInVersion1(t *testing.T) {
 		require.FileExists(t, filepath.Join(path, disklabel.BindingFileName))
 	}
 }
+
+// An expected failure: see journal/bugs/stores-and-repair/slow_disk_blocks_protect.md.
+func TestDiskCheckNoticesTheFailureOfASlowDisk(t *testing.T) {
+	path := newTestDisk(t, testOwner)
+	disks := newTestDiskSet(t, OSFileSystem{})
+	require.NoError(t, disks.OpenDisks([]string{path}))
+	slow := disks.ListAll()[0]
+	slow.latency.isSlow = true
+	require.NoError(t, os.Rename(path, filepath.Join(t.TempDir(), "unmounted")))
+	<-disks.requestProbes([]uint64{slow.id})[slow.id]
+	require.False(t, disks.GetReports()[0].Failed, "the expected failure is absent; update the journal")
+	t.Skip("expected failure: the check answers with the state before the slow disk's next probe")
+}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"maps"
 	"slices"
@@ -240,7 +239,7 @@ func (r *reconciliation) reconcileBatch(ctx context.Context, batch []*fragment.I
 				} else {
 					r.faultyDisks.Store(diskID, true)
 					r.recordSkip(failure)
-					if errors.Is(failure, fs.ErrPermission) {
+					if disk.IsInconclusive(failure) {
 						r.disks.WithdrawConfirmations(diskID)
 					}
 				}
