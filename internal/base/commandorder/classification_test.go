@@ -24,7 +24,7 @@ var unorderedMethods = map[string]string{
 		BackUp ListSnapshots ListTags ListServingProjects IssueS3Credentials IssueConsoleLink GetNodeReport
 		GetSnapshotProgress ListRegionRules WatchLog RaiseLogSizes GetLogSizes StreamServingProjects
 		GetCachedDirectory GetReplicaExtract GetNewestBackup ListRestoreSources ReadSourceGroup ListStoredStripes CheckHistory CheckKeptGroup
-		CheckDisks SaveManifestCopy GetManifestCopy GetRepairManifest ResolveLinkChain ResolvePinnedLink
+		CheckPlacedFragment CheckDisks SaveManifestCopy GetManifestCopy GetRepairManifest ResolveLinkChain ResolvePinnedLink
 		ListEndorsements OfferDirectory ReadLinkTargets ListStoreOutages`,
 	"it reads grants, descriptions or guests": `ListGroups GetGrants ListOwnedNames AuthorizeManager GetDescription
 		SearchProjects AuthenticateGuest GetWebEndpoint`,

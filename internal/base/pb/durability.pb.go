@@ -1448,6 +1448,8 @@ type MetadataRestore struct {
 	BackupLastStripeId uint64 `protobuf:"varint,3,opt,name=backup_last_stripe_id,json=backupLastStripeId,proto3" json:"backup_last_stripe_id,omitempty"`
 	// The compaction targets that the restore has added, and that hold only content of the backup.
 	RecoveredStripeIds []uint64 `protobuf:"varint,131,rep,packed,name=recovered_stripe_ids,json=recoveredStripeIds,proto3" json:"recovered_stripe_ids,omitempty"`
+	// From version 5, the sites of the backup. The history before the restore may know no other.
+	BackupSites []string `protobuf:"bytes,132,rep,name=backup_sites,json=backupSites,proto3" json:"backup_sites,omitempty"`
 	// The stores no longer keep the fragments that the lost entries may have referenced.
 	IsReleased bool `protobuf:"varint,120,opt,name=is_released,json=isReleased,proto3" json:"is_released,omitempty"`
 	// The sites that have approved that, each with the log time of its approval.
@@ -1512,6 +1514,13 @@ func (x *MetadataRestore) GetBackupLastStripeId() uint64 {
 func (x *MetadataRestore) GetRecoveredStripeIds() []uint64 {
 	if x != nil {
 		return x.RecoveredStripeIds
+	}
+	return nil
+}
+
+func (x *MetadataRestore) GetBackupSites() []string {
+	if x != nil {
+		return x.BackupSites
 	}
 	return nil
 }
@@ -2500,12 +2509,13 @@ const file_fedstore_v1_durability_proto_rawDesc = "" +
 	"\x05items\x18\x03 \x03(\v2\x15.fedstore.v1.PackItemR\x05items\x12,\n" +
 	"\x06writer\x18\x04 \x01(\v2\x14.fedstore.v1.SubjectR\x06writer\x128\n" +
 	"\brestores\x18\x05 \x03(\v2\x1c.fedstore.v1.MetadataRestoreR\brestores\x129\n" +
-	"\x0esibling_stores\x18F \x03(\v2\x12.fedstore.v1.GroupR\rsiblingStores\"\xc5\x04\n" +
+	"\x0esibling_stores\x18F \x03(\v2\x12.fedstore.v1.GroupR\rsiblingStores\"\xe9\x04\n" +
 	"\x0fMetadataRestore\x12(\n" +
 	"\x10backup_log_index\x18\x01 \x01(\x04R\x0ebackupLogIndex\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x121\n" +
 	"\x15backup_last_stripe_id\x18\x03 \x01(\x04R\x12backupLastStripeId\x121\n" +
-	"\x14recovered_stripe_ids\x18\x83\x01 \x03(\x04R\x12recoveredStripeIds\x12\x1f\n" +
+	"\x14recovered_stripe_ids\x18\x83\x01 \x03(\x04R\x12recoveredStripeIds\x12\"\n" +
+	"\fbackup_sites\x18\x84\x01 \x03(\tR\vbackupSites\x12\x1f\n" +
 	"\vis_released\x18x \x01(\bR\n" +
 	"isReleased\x12_\n" +
 	"\x11release_approvals\x18y \x03(\v22.fedstore.v1.MetadataRestore.ReleaseApprovalsEntryR\x10releaseApprovals\x12s\n" +

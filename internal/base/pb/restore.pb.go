@@ -531,6 +531,75 @@ func (x *GetManifestCopyRequest) GetStripeId() uint64 {
 	return 0
 }
 
+type CheckPlacedFragmentRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StripeId      uint64                 `protobuf:"varint,1,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
+	GroupIndex    uint32                 `protobuf:"varint,2,opt,name=group_index,json=groupIndex,proto3" json:"group_index,omitempty"`
+	FragmentIndex uint32                 `protobuf:"varint,3,opt,name=fragment_index,json=fragmentIndex,proto3" json:"fragment_index,omitempty"`
+	// Of the caller's manifest.
+	LogIndex      uint64 `protobuf:"varint,4,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckPlacedFragmentRequest) Reset() {
+	*x = CheckPlacedFragmentRequest{}
+	mi := &file_fedstore_v1_restore_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckPlacedFragmentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckPlacedFragmentRequest) ProtoMessage() {}
+
+func (x *CheckPlacedFragmentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_restore_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckPlacedFragmentRequest.ProtoReflect.Descriptor instead.
+func (*CheckPlacedFragmentRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CheckPlacedFragmentRequest) GetStripeId() uint64 {
+	if x != nil {
+		return x.StripeId
+	}
+	return 0
+}
+
+func (x *CheckPlacedFragmentRequest) GetGroupIndex() uint32 {
+	if x != nil {
+		return x.GroupIndex
+	}
+	return 0
+}
+
+func (x *CheckPlacedFragmentRequest) GetFragmentIndex() uint32 {
+	if x != nil {
+		return x.FragmentIndex
+	}
+	return 0
+}
+
+func (x *CheckPlacedFragmentRequest) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
 type CheckKeptGroupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StripeId      uint64                 `protobuf:"varint,1,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
@@ -541,7 +610,7 @@ type CheckKeptGroupRequest struct {
 
 func (x *CheckKeptGroupRequest) Reset() {
 	*x = CheckKeptGroupRequest{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[8]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +622,7 @@ func (x *CheckKeptGroupRequest) String() string {
 func (*CheckKeptGroupRequest) ProtoMessage() {}
 
 func (x *CheckKeptGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[8]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +635,7 @@ func (x *CheckKeptGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeptGroupRequest.ProtoReflect.Descriptor instead.
 func (*CheckKeptGroupRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CheckKeptGroupRequest) GetStripeId() uint64 {
@@ -593,7 +662,7 @@ type CheckHistoryRequest struct {
 
 func (x *CheckHistoryRequest) Reset() {
 	*x = CheckHistoryRequest{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[9]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +674,7 @@ func (x *CheckHistoryRequest) String() string {
 func (*CheckHistoryRequest) ProtoMessage() {}
 
 func (x *CheckHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[9]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +687,7 @@ func (x *CheckHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckHistoryRequest.ProtoReflect.Descriptor instead.
 func (*CheckHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{9}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CheckHistoryRequest) GetLogIndex() uint64 {
@@ -638,7 +707,7 @@ type CheckHistoryResponse struct {
 
 func (x *CheckHistoryResponse) Reset() {
 	*x = CheckHistoryResponse{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[10]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +719,7 @@ func (x *CheckHistoryResponse) String() string {
 func (*CheckHistoryResponse) ProtoMessage() {}
 
 func (x *CheckHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[10]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +732,7 @@ func (x *CheckHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckHistoryResponse.ProtoReflect.Descriptor instead.
 func (*CheckHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CheckHistoryResponse) GetReplacement() *SiteRegistry {
@@ -684,7 +753,7 @@ type AgentRegistrations struct {
 
 func (x *AgentRegistrations) Reset() {
 	*x = AgentRegistrations{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[11]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +765,7 @@ func (x *AgentRegistrations) String() string {
 func (*AgentRegistrations) ProtoMessage() {}
 
 func (x *AgentRegistrations) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[11]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +778,7 @@ func (x *AgentRegistrations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRegistrations.ProtoReflect.Descriptor instead.
 func (*AgentRegistrations) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AgentRegistrations) GetRegistrations() map[string]*AgentRegistrations_Registration {
@@ -729,7 +798,7 @@ type AgentNarrowings struct {
 
 func (x *AgentNarrowings) Reset() {
 	*x = AgentNarrowings{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[12]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +810,7 @@ func (x *AgentNarrowings) String() string {
 func (*AgentNarrowings) ProtoMessage() {}
 
 func (x *AgentNarrowings) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[12]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +823,7 @@ func (x *AgentNarrowings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentNarrowings.ProtoReflect.Descriptor instead.
 func (*AgentNarrowings) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AgentNarrowings) GetNarrowings() []*AgentNarrowings_Narrowing {
@@ -776,7 +845,7 @@ type WithdrawalDetails struct {
 
 func (x *WithdrawalDetails) Reset() {
 	*x = WithdrawalDetails{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[13]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +857,7 @@ func (x *WithdrawalDetails) String() string {
 func (*WithdrawalDetails) ProtoMessage() {}
 
 func (x *WithdrawalDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[13]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +870,7 @@ func (x *WithdrawalDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalDetails.ProtoReflect.Descriptor instead.
 func (*WithdrawalDetails) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WithdrawalDetails) GetRecord() *AuditRecord {
@@ -829,7 +898,7 @@ type AgentRegistrations_Registration struct {
 
 func (x *AgentRegistrations_Registration) Reset() {
 	*x = AgentRegistrations_Registration{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[15]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +910,7 @@ func (x *AgentRegistrations_Registration) String() string {
 func (*AgentRegistrations_Registration) ProtoMessage() {}
 
 func (x *AgentRegistrations_Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[15]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +923,7 @@ func (x *AgentRegistrations_Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRegistrations_Registration.ProtoReflect.Descriptor instead.
 func (*AgentRegistrations_Registration) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{11, 0}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *AgentRegistrations_Registration) GetCollection() *Collection {
@@ -883,7 +952,7 @@ type AgentNarrowings_Narrowing struct {
 
 func (x *AgentNarrowings_Narrowing) Reset() {
 	*x = AgentNarrowings_Narrowing{}
-	mi := &file_fedstore_v1_restore_proto_msgTypes[17]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +964,7 @@ func (x *AgentNarrowings_Narrowing) String() string {
 func (*AgentNarrowings_Narrowing) ProtoMessage() {}
 
 func (x *AgentNarrowings_Narrowing) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_restore_proto_msgTypes[17]
+	mi := &file_fedstore_v1_restore_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +977,7 @@ func (x *AgentNarrowings_Narrowing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentNarrowings_Narrowing.ProtoReflect.Descriptor instead.
 func (*AgentNarrowings_Narrowing) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{12, 0}
+	return file_fedstore_v1_restore_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *AgentNarrowings_Narrowing) GetRegion() string {
@@ -977,7 +1046,13 @@ const file_fedstore_v1_restore_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.fedstore.v1.BlobR\x05value:\x028\x01\"5\n" +
 	"\x16GetManifestCopyRequest\x12\x1b\n" +
-	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\"U\n" +
+	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\"\x9e\x01\n" +
+	"\x1aCheckPlacedFragmentRequest\x12\x1b\n" +
+	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1f\n" +
+	"\vgroup_index\x18\x02 \x01(\rR\n" +
+	"groupIndex\x12%\n" +
+	"\x0efragment_index\x18\x03 \x01(\rR\rfragmentIndex\x12\x1b\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"U\n" +
 	"\x15CheckKeptGroupRequest\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1f\n" +
 	"\vgroup_index\x18\x02 \x01(\rR\n" +
@@ -1015,12 +1090,13 @@ const file_fedstore_v1_restore_proto_rawDesc = "" +
 	"\x11GetReplicaExtract\x12\".fedstore.v1.ReplicaExtractRequest\x1a .fedstore.v1.ReplicaExtractChunk0\x01\x12B\n" +
 	"\x0fGetNewestBackup\x12\x12.fedstore.v1.Empty\x1a\x1b.fedstore.v1.ArchivedBackup\x12E\n" +
 	"\x12ListRestoreSources\x12\x12.fedstore.v1.Empty\x1a\x1b.fedstore.v1.RestoreSources\x12T\n" +
-	"\x0fReadSourceGroup\x12\x1f.fedstore.v1.SourceGroupRequest\x1a\x1e.fedstore.v1.RaftSnapshotChunk0\x012\xb6\x02\n" +
+	"\x0fReadSourceGroup\x12\x1f.fedstore.v1.SourceGroupRequest\x1a\x1e.fedstore.v1.RaftSnapshotChunk0\x012\x8a\x03\n" +
 	"\rStripeWitness\x12E\n" +
 	"\x11ListStoredStripes\x12\x12.fedstore.v1.Empty\x1a\x1a.fedstore.v1.StoredStripes0\x01\x12A\n" +
 	"\x10SaveManifestCopy\x12\x19.fedstore.v1.ManifestCopy\x1a\x12.fedstore.v1.Empty\x12Q\n" +
 	"\x0fGetManifestCopy\x12#.fedstore.v1.GetManifestCopyRequest\x1a\x19.fedstore.v1.ManifestCopy\x12H\n" +
-	"\x0eCheckKeptGroup\x12\".fedstore.v1.CheckKeptGroupRequest\x1a\x12.fedstore.v1.Empty2`\n" +
+	"\x0eCheckKeptGroup\x12\".fedstore.v1.CheckKeptGroupRequest\x1a\x12.fedstore.v1.Empty\x12R\n" +
+	"\x13CheckPlacedFragment\x12'.fedstore.v1.CheckPlacedFragmentRequest\x1a\x12.fedstore.v1.Empty2`\n" +
 	"\tHistories\x12S\n" +
 	"\fCheckHistory\x12 .fedstore.v1.CheckHistoryRequest\x1a!.fedstore.v1.CheckHistoryResponseB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
@@ -1036,7 +1112,7 @@ func file_fedstore_v1_restore_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_restore_proto_rawDescData
 }
 
-var file_fedstore_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_fedstore_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_fedstore_v1_restore_proto_goTypes = []any{
 	(*ReplicaExtractRequest)(nil),           // 0: fedstore.v1.ReplicaExtractRequest
 	(*ReplicaExtractChunk)(nil),             // 1: fedstore.v1.ReplicaExtractChunk
@@ -1046,62 +1122,65 @@ var file_fedstore_v1_restore_proto_goTypes = []any{
 	(*StoredStripes)(nil),                   // 5: fedstore.v1.StoredStripes
 	(*ManifestCopy)(nil),                    // 6: fedstore.v1.ManifestCopy
 	(*GetManifestCopyRequest)(nil),          // 7: fedstore.v1.GetManifestCopyRequest
-	(*CheckKeptGroupRequest)(nil),           // 8: fedstore.v1.CheckKeptGroupRequest
-	(*CheckHistoryRequest)(nil),             // 9: fedstore.v1.CheckHistoryRequest
-	(*CheckHistoryResponse)(nil),            // 10: fedstore.v1.CheckHistoryResponse
-	(*AgentRegistrations)(nil),              // 11: fedstore.v1.AgentRegistrations
-	(*AgentNarrowings)(nil),                 // 12: fedstore.v1.AgentNarrowings
-	(*WithdrawalDetails)(nil),               // 13: fedstore.v1.WithdrawalDetails
-	nil,                                     // 14: fedstore.v1.ManifestCopy.BlobsEntry
-	(*AgentRegistrations_Registration)(nil), // 15: fedstore.v1.AgentRegistrations.Registration
-	nil,                                     // 16: fedstore.v1.AgentRegistrations.RegistrationsEntry
-	(*AgentNarrowings_Narrowing)(nil),       // 17: fedstore.v1.AgentNarrowings.Narrowing
-	(*RaftAppliedState)(nil),                // 18: fedstore.v1.RaftAppliedState
-	(*Stripe)(nil),                          // 19: fedstore.v1.Stripe
-	(*SiteRegistry)(nil),                    // 20: fedstore.v1.SiteRegistry
-	(*AuditRecord)(nil),                     // 21: fedstore.v1.AuditRecord
-	(*ProjectWithdrawal)(nil),               // 22: fedstore.v1.ProjectWithdrawal
-	(*Blob)(nil),                            // 23: fedstore.v1.Blob
-	(*Collection)(nil),                      // 24: fedstore.v1.Collection
-	(*Empty)(nil),                           // 25: fedstore.v1.Empty
-	(*RaftSnapshotChunk)(nil),               // 26: fedstore.v1.RaftSnapshotChunk
+	(*CheckPlacedFragmentRequest)(nil),      // 8: fedstore.v1.CheckPlacedFragmentRequest
+	(*CheckKeptGroupRequest)(nil),           // 9: fedstore.v1.CheckKeptGroupRequest
+	(*CheckHistoryRequest)(nil),             // 10: fedstore.v1.CheckHistoryRequest
+	(*CheckHistoryResponse)(nil),            // 11: fedstore.v1.CheckHistoryResponse
+	(*AgentRegistrations)(nil),              // 12: fedstore.v1.AgentRegistrations
+	(*AgentNarrowings)(nil),                 // 13: fedstore.v1.AgentNarrowings
+	(*WithdrawalDetails)(nil),               // 14: fedstore.v1.WithdrawalDetails
+	nil,                                     // 15: fedstore.v1.ManifestCopy.BlobsEntry
+	(*AgentRegistrations_Registration)(nil), // 16: fedstore.v1.AgentRegistrations.Registration
+	nil,                                     // 17: fedstore.v1.AgentRegistrations.RegistrationsEntry
+	(*AgentNarrowings_Narrowing)(nil),       // 18: fedstore.v1.AgentNarrowings.Narrowing
+	(*RaftAppliedState)(nil),                // 19: fedstore.v1.RaftAppliedState
+	(*Stripe)(nil),                          // 20: fedstore.v1.Stripe
+	(*SiteRegistry)(nil),                    // 21: fedstore.v1.SiteRegistry
+	(*AuditRecord)(nil),                     // 22: fedstore.v1.AuditRecord
+	(*ProjectWithdrawal)(nil),               // 23: fedstore.v1.ProjectWithdrawal
+	(*Blob)(nil),                            // 24: fedstore.v1.Blob
+	(*Collection)(nil),                      // 25: fedstore.v1.Collection
+	(*Empty)(nil),                           // 26: fedstore.v1.Empty
+	(*RaftSnapshotChunk)(nil),               // 27: fedstore.v1.RaftSnapshotChunk
 }
 var file_fedstore_v1_restore_proto_depIdxs = []int32{
-	18, // 0: fedstore.v1.RestoreSources.replica_states:type_name -> fedstore.v1.RaftAppliedState
-	18, // 1: fedstore.v1.RestoreSources.backup_states:type_name -> fedstore.v1.RaftAppliedState
-	18, // 2: fedstore.v1.RestoreSources.log_ends:type_name -> fedstore.v1.RaftAppliedState
-	19, // 3: fedstore.v1.ManifestCopy.stripe:type_name -> fedstore.v1.Stripe
-	14, // 4: fedstore.v1.ManifestCopy.blobs:type_name -> fedstore.v1.ManifestCopy.BlobsEntry
-	20, // 5: fedstore.v1.CheckHistoryResponse.replacement:type_name -> fedstore.v1.SiteRegistry
-	16, // 6: fedstore.v1.AgentRegistrations.registrations:type_name -> fedstore.v1.AgentRegistrations.RegistrationsEntry
-	17, // 7: fedstore.v1.AgentNarrowings.narrowings:type_name -> fedstore.v1.AgentNarrowings.Narrowing
-	21, // 8: fedstore.v1.WithdrawalDetails.record:type_name -> fedstore.v1.AuditRecord
-	22, // 9: fedstore.v1.WithdrawalDetails.withdrawal:type_name -> fedstore.v1.ProjectWithdrawal
-	23, // 10: fedstore.v1.ManifestCopy.BlobsEntry.value:type_name -> fedstore.v1.Blob
-	24, // 11: fedstore.v1.AgentRegistrations.Registration.collection:type_name -> fedstore.v1.Collection
-	15, // 12: fedstore.v1.AgentRegistrations.RegistrationsEntry.value:type_name -> fedstore.v1.AgentRegistrations.Registration
-	25, // 13: fedstore.v1.DirectoryWitness.GetCachedDirectory:input_type -> fedstore.v1.Empty
+	19, // 0: fedstore.v1.RestoreSources.replica_states:type_name -> fedstore.v1.RaftAppliedState
+	19, // 1: fedstore.v1.RestoreSources.backup_states:type_name -> fedstore.v1.RaftAppliedState
+	19, // 2: fedstore.v1.RestoreSources.log_ends:type_name -> fedstore.v1.RaftAppliedState
+	20, // 3: fedstore.v1.ManifestCopy.stripe:type_name -> fedstore.v1.Stripe
+	15, // 4: fedstore.v1.ManifestCopy.blobs:type_name -> fedstore.v1.ManifestCopy.BlobsEntry
+	21, // 5: fedstore.v1.CheckHistoryResponse.replacement:type_name -> fedstore.v1.SiteRegistry
+	17, // 6: fedstore.v1.AgentRegistrations.registrations:type_name -> fedstore.v1.AgentRegistrations.RegistrationsEntry
+	18, // 7: fedstore.v1.AgentNarrowings.narrowings:type_name -> fedstore.v1.AgentNarrowings.Narrowing
+	22, // 8: fedstore.v1.WithdrawalDetails.record:type_name -> fedstore.v1.AuditRecord
+	23, // 9: fedstore.v1.WithdrawalDetails.withdrawal:type_name -> fedstore.v1.ProjectWithdrawal
+	24, // 10: fedstore.v1.ManifestCopy.BlobsEntry.value:type_name -> fedstore.v1.Blob
+	25, // 11: fedstore.v1.AgentRegistrations.Registration.collection:type_name -> fedstore.v1.Collection
+	16, // 12: fedstore.v1.AgentRegistrations.RegistrationsEntry.value:type_name -> fedstore.v1.AgentRegistrations.Registration
+	26, // 13: fedstore.v1.DirectoryWitness.GetCachedDirectory:input_type -> fedstore.v1.Empty
 	0,  // 14: fedstore.v1.ReplicaWitness.GetReplicaExtract:input_type -> fedstore.v1.ReplicaExtractRequest
-	25, // 15: fedstore.v1.ReplicaWitness.GetNewestBackup:input_type -> fedstore.v1.Empty
-	25, // 16: fedstore.v1.ReplicaWitness.ListRestoreSources:input_type -> fedstore.v1.Empty
+	26, // 15: fedstore.v1.ReplicaWitness.GetNewestBackup:input_type -> fedstore.v1.Empty
+	26, // 16: fedstore.v1.ReplicaWitness.ListRestoreSources:input_type -> fedstore.v1.Empty
 	4,  // 17: fedstore.v1.ReplicaWitness.ReadSourceGroup:input_type -> fedstore.v1.SourceGroupRequest
-	25, // 18: fedstore.v1.StripeWitness.ListStoredStripes:input_type -> fedstore.v1.Empty
+	26, // 18: fedstore.v1.StripeWitness.ListStoredStripes:input_type -> fedstore.v1.Empty
 	6,  // 19: fedstore.v1.StripeWitness.SaveManifestCopy:input_type -> fedstore.v1.ManifestCopy
 	7,  // 20: fedstore.v1.StripeWitness.GetManifestCopy:input_type -> fedstore.v1.GetManifestCopyRequest
-	8,  // 21: fedstore.v1.StripeWitness.CheckKeptGroup:input_type -> fedstore.v1.CheckKeptGroupRequest
-	9,  // 22: fedstore.v1.Histories.CheckHistory:input_type -> fedstore.v1.CheckHistoryRequest
-	20, // 23: fedstore.v1.DirectoryWitness.GetCachedDirectory:output_type -> fedstore.v1.SiteRegistry
-	1,  // 24: fedstore.v1.ReplicaWitness.GetReplicaExtract:output_type -> fedstore.v1.ReplicaExtractChunk
-	2,  // 25: fedstore.v1.ReplicaWitness.GetNewestBackup:output_type -> fedstore.v1.ArchivedBackup
-	3,  // 26: fedstore.v1.ReplicaWitness.ListRestoreSources:output_type -> fedstore.v1.RestoreSources
-	26, // 27: fedstore.v1.ReplicaWitness.ReadSourceGroup:output_type -> fedstore.v1.RaftSnapshotChunk
-	5,  // 28: fedstore.v1.StripeWitness.ListStoredStripes:output_type -> fedstore.v1.StoredStripes
-	25, // 29: fedstore.v1.StripeWitness.SaveManifestCopy:output_type -> fedstore.v1.Empty
-	6,  // 30: fedstore.v1.StripeWitness.GetManifestCopy:output_type -> fedstore.v1.ManifestCopy
-	25, // 31: fedstore.v1.StripeWitness.CheckKeptGroup:output_type -> fedstore.v1.Empty
-	10, // 32: fedstore.v1.Histories.CheckHistory:output_type -> fedstore.v1.CheckHistoryResponse
-	23, // [23:33] is the sub-list for method output_type
-	13, // [13:23] is the sub-list for method input_type
+	9,  // 21: fedstore.v1.StripeWitness.CheckKeptGroup:input_type -> fedstore.v1.CheckKeptGroupRequest
+	8,  // 22: fedstore.v1.StripeWitness.CheckPlacedFragment:input_type -> fedstore.v1.CheckPlacedFragmentRequest
+	10, // 23: fedstore.v1.Histories.CheckHistory:input_type -> fedstore.v1.CheckHistoryRequest
+	21, // 24: fedstore.v1.DirectoryWitness.GetCachedDirectory:output_type -> fedstore.v1.SiteRegistry
+	1,  // 25: fedstore.v1.ReplicaWitness.GetReplicaExtract:output_type -> fedstore.v1.ReplicaExtractChunk
+	2,  // 26: fedstore.v1.ReplicaWitness.GetNewestBackup:output_type -> fedstore.v1.ArchivedBackup
+	3,  // 27: fedstore.v1.ReplicaWitness.ListRestoreSources:output_type -> fedstore.v1.RestoreSources
+	27, // 28: fedstore.v1.ReplicaWitness.ReadSourceGroup:output_type -> fedstore.v1.RaftSnapshotChunk
+	5,  // 29: fedstore.v1.StripeWitness.ListStoredStripes:output_type -> fedstore.v1.StoredStripes
+	26, // 30: fedstore.v1.StripeWitness.SaveManifestCopy:output_type -> fedstore.v1.Empty
+	6,  // 31: fedstore.v1.StripeWitness.GetManifestCopy:output_type -> fedstore.v1.ManifestCopy
+	26, // 32: fedstore.v1.StripeWitness.CheckKeptGroup:output_type -> fedstore.v1.Empty
+	26, // 33: fedstore.v1.StripeWitness.CheckPlacedFragment:output_type -> fedstore.v1.Empty
+	11, // 34: fedstore.v1.Histories.CheckHistory:output_type -> fedstore.v1.CheckHistoryResponse
+	24, // [24:35] is the sub-list for method output_type
+	13, // [13:24] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
 	13, // [13:13] is the sub-list for extension extendee
 	0,  // [0:13] is the sub-list for field type_name
@@ -1124,7 +1203,7 @@ func file_fedstore_v1_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_restore_proto_rawDesc), len(file_fedstore_v1_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -354,10 +354,11 @@ var ReplicaWitness_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	StripeWitness_ListStoredStripes_FullMethodName = "/fedstore.v1.StripeWitness/ListStoredStripes"
-	StripeWitness_SaveManifestCopy_FullMethodName  = "/fedstore.v1.StripeWitness/SaveManifestCopy"
-	StripeWitness_GetManifestCopy_FullMethodName   = "/fedstore.v1.StripeWitness/GetManifestCopy"
-	StripeWitness_CheckKeptGroup_FullMethodName    = "/fedstore.v1.StripeWitness/CheckKeptGroup"
+	StripeWitness_ListStoredStripes_FullMethodName   = "/fedstore.v1.StripeWitness/ListStoredStripes"
+	StripeWitness_SaveManifestCopy_FullMethodName    = "/fedstore.v1.StripeWitness/SaveManifestCopy"
+	StripeWitness_GetManifestCopy_FullMethodName     = "/fedstore.v1.StripeWitness/GetManifestCopy"
+	StripeWitness_CheckKeptGroup_FullMethodName      = "/fedstore.v1.StripeWitness/CheckKeptGroup"
+	StripeWitness_CheckPlacedFragment_FullMethodName = "/fedstore.v1.StripeWitness/CheckPlacedFragment"
 )
 
 // StripeWitnessClient is the client API for StripeWitness service.
@@ -372,6 +373,8 @@ type StripeWitnessClient interface {
 	GetManifestCopy(ctx context.Context, in *GetManifestCopyRequest, opts ...grpc.CallOption) (*ManifestCopy, error)
 	// CheckKeptGroup, for stores, fails if this one must keep fragments of another group of the stripe.
 	CheckKeptGroup(ctx context.Context, in *CheckKeptGroupRequest, opts ...grpc.CallOption) (*Empty, error)
+	// CheckPlacedFragment, for stores, fails unless this one follows the caller's history and has read the fragment.
+	CheckPlacedFragment(ctx context.Context, in *CheckPlacedFragmentRequest, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type stripeWitnessClient struct {
@@ -431,6 +434,16 @@ func (c *stripeWitnessClient) CheckKeptGroup(ctx context.Context, in *CheckKeptG
 	return out, nil
 }
 
+func (c *stripeWitnessClient) CheckPlacedFragment(ctx context.Context, in *CheckPlacedFragmentRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, StripeWitness_CheckPlacedFragment_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // StripeWitnessServer is the server API for StripeWitness service.
 // All implementations must embed UnimplementedStripeWitnessServer
 // for forward compatibility.
@@ -443,6 +456,8 @@ type StripeWitnessServer interface {
 	GetManifestCopy(context.Context, *GetManifestCopyRequest) (*ManifestCopy, error)
 	// CheckKeptGroup, for stores, fails if this one must keep fragments of another group of the stripe.
 	CheckKeptGroup(context.Context, *CheckKeptGroupRequest) (*Empty, error)
+	// CheckPlacedFragment, for stores, fails unless this one follows the caller's history and has read the fragment.
+	CheckPlacedFragment(context.Context, *CheckPlacedFragmentRequest) (*Empty, error)
 	mustEmbedUnimplementedStripeWitnessServer()
 }
 
@@ -464,6 +479,9 @@ func (UnimplementedStripeWitnessServer) GetManifestCopy(context.Context, *GetMan
 }
 func (UnimplementedStripeWitnessServer) CheckKeptGroup(context.Context, *CheckKeptGroupRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckKeptGroup not implemented")
+}
+func (UnimplementedStripeWitnessServer) CheckPlacedFragment(context.Context, *CheckPlacedFragmentRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckPlacedFragment not implemented")
 }
 func (UnimplementedStripeWitnessServer) mustEmbedUnimplementedStripeWitnessServer() {}
 func (UnimplementedStripeWitnessServer) testEmbeddedByValue()                       {}
@@ -551,6 +569,24 @@ func _StripeWitness_CheckKeptGroup_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _StripeWitness_CheckPlacedFragment_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckPlacedFragmentRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StripeWitnessServer).CheckPlacedFragment(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StripeWitness_CheckPlacedFragment_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StripeWitnessServer).CheckPlacedFragment(ctx, req.(*CheckPlacedFragmentRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // StripeWitness_ServiceDesc is the grpc.ServiceDesc for StripeWitness service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -569,6 +605,10 @@ var StripeWitness_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CheckKeptGroup",
 			Handler:    _StripeWitness_CheckKeptGroup_Handler,
+		},
+		{
+			MethodName: "CheckPlacedFragment",
+			Handler:    _StripeWitness_CheckPlacedFragment_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

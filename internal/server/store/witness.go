@@ -13,6 +13,8 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/store/disk"
 	"github.com/fedstore/fedstore/internal/server/store/fragment"
@@ -92,6 +94,26 @@ func (w stripeWitness) CheckKeptGroup(ctx context.Context, request *pb.CheckKept
 	}
 	return disk.AbandonIfHung(ctx, w.disks, func(context.Context) (*pb.Empty, error) {
 		return &pb.Empty{}, fragment.RefuseKeptGroup(w.disks, view, int(request.GroupIndex))
+	})
+}
+
+func (w stripeWitness) CheckPlacedFragment(ctx context.Context, request *pb.CheckPlacedFragmentRequest) (*pb.Empty, error) {
+	if _, err := transport.RequirePeer(ctx, principal.RoleStore); err != nil {
+		return nil, err
+	}
+	view, err := w.views.GetView(ctx, request.StripeId, 0)
+	if err != nil {
+		return nil, err
+	}
+	committed := view.GetCommitted()
+	if !raftgroup.IsSameHistory(view.LogIndex, request.LogIndex) || committed.GetGroupIndex() != request.GroupIndex ||
+		int(request.FragmentIndex) >= len(committed.GetGroup().GetFragments()) {
+		return nil, errcode.New(errcode.Conflict, "the fragment is not placed at this store at log index %d", view.LogIndex)
+	}
+	return disk.AbandonIfHung(ctx, w.disks, func(ctx context.Context) (*pb.Empty, error) {
+		header := &erasure.Header{GroupIndex: int(request.GroupIndex), FragmentIndex: int(request.FragmentIndex)}
+		_, err := view.VerifyFragment(ctx, w.disks, header, committed.Group.Fragments[request.FragmentIndex].DiskId)
+		return &pb.Empty{}, err
 	})
 }
 

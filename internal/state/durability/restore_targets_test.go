@@ -300,3 +300,44 @@ func TestRestoreFindsACopyOfFormat1ThatWasSavedAgain(t *testing.T) {
 	require.Equal(t, []uint64{laterID}, f.listStripeIDs(file))
 	require.Nil(t, f.getStripe(sourceID))
 }
+
+func TestRestoreFindsResavedContentWithManyRanges(t *testing.T) {
+	const holeCount = 1<<14 + 1
+	f, file, base := blobFixture{newRegionFixture(t, version.V4)}, newFile("a", 1<<31), newFile("b", 1<<30)
+	sourceID := f.saveBlobs(wideRegion, file)
+	baseItem := durabilitytest.NewBlobItem(base, 4*holeCount)
+	require.True(t, f.saveRecord(1, wideRegion, baseItem))
+	backup := f.state.Clone()
+	f.damageGroups(sourceID, 1)
+	var holes []*pb.BlobRange
+	for i := range uint32(holeCount) {
+		holes = append(holes, &pb.BlobRange{OriginStripeId: baseItem.Extent.StripeId, OriginOffset: 4*i + 1, Size: 1})
+	}
+	require.True(t, f.saveRecord(1, wideRegion, f.newSuccessorItem(renameFile(file, "b"), base, holes...)))
+	f.deleteReplacedStripes()
+	expected := f.getBlob(file).RangeCount
+	require.Greater(t, expected, uint64(holeCount))
+	table, err := keyspace.LoadSiteTable(f.state)
+	require.NoError(t, err)
+	manifest, err := contentstate.GetManifestCopy(f.state, table, f.getBlob(file).Blob.Root.OriginStripeId)
+	require.NoError(t, err)
+	trimmed := contentstate.TrimManifestCopy(manifest)
+	require.Empty(t, trimmed.Blobs)
+	require.Nil(t, contentstate.TrimManifestCopy(trimmed))
+
+	f.restoreWithTargets(backup, sourceID)
+	require.Equal(t, expected, f.getBlob(file).RangeCount)
+	require.Nil(t, f.getStripe(sourceID))
+}
+
+func TestRestoreRecordsTheSitesOfItsBackup(t *testing.T) {
+	for federationVersion, expected := range map[uint32]bool{version.V4: false, version.V5: true} {
+		f := blobFixture{newRegionFixture(t, federationVersion)}
+		stripe := f.getStripe(f.saveBlobs(wideRegion, newFile("a", 10)))
+		f.restoreState()
+		header, err := keyspace.GetHeader(f.state)
+		require.NoError(t, err)
+		require.False(t, stripestate.IsAtLaterSite(header.Restores, stripe.Id, stripe.Groups[0]))
+		require.Equal(t, expected, stripestate.IsAtLaterSite(header.Restores, stripe.Id, &pb.Group{Site: "later"}))
+	}
+}

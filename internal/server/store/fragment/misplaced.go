@@ -24,7 +24,7 @@ func (v *View) MatchesManifest(header *erasure.Header) bool {
 // mustKeep reports whether a file that the stripe does not reference stays. header is nil if it is unreadable.
 func (v *View) mustKeep(disks *disk.Set, header *erasure.Header) bool {
 	if v.MatchesManifest(header) {
-		return !v.HasPlacedCopy(disks, header)
+		return !v.HasPlacedCopy(disks, header) || v.isKeptForEarlierHistory(header)
 	}
 	return v.isPreserved(header)
 }

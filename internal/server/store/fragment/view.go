@@ -30,6 +30,8 @@ type View struct {
 	// may be nil, and they have the same group index.
 	Current, Pending *pb.GroupPlacement
 	restores         []*pb.MetadataRestore
+	// site is that of this store.
+	site string
 	// fragmentFormat is that of the files that are written from this view.
 	fragmentFormat erasure.FragmentFormat
 	// Lock is set by a caller that changes the stripe's files, and holds it.
@@ -41,6 +43,8 @@ type View struct {
 	getAgreed func() (*View, error)
 	// RefuseSiblingGroups is nil unless another store of the site may keep a group of the stripe.
 	refuseSiblingGroups func(ctx context.Context, groupIndex int) error
+	// checkPlacedFragment is ViewSource.CheckPlacedFragment.
+	checkPlacedFragment func(ctx context.Context, view *View, header *erasure.Header) error
 }
 
 func IsStoreOf(principal principal.Principal, group *pb.Group) bool {
@@ -72,7 +76,10 @@ func (v *View) confirmUnreferenced(disks *disk.Set, diskID uint64, header *erasu
 	if err == nil && agreed != v && (agreed.IsReferenced(diskID) || agreed.mustKeep(disks, header)) {
 		return errcode.New(errcode.Conflict, "stripe %d has a fragment on disk %d at log index %d", v.StripeID, diskID, agreed.LogIndex)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return agreed.confirmSourceOfUndoneMove(header)
 }
 
 // confirmPlacement fails unless the cores agree that location is reserved or committed at this store.

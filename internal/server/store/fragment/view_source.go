@@ -119,7 +119,7 @@ func (s *ViewSource) requestView(ctx context.Context, request *pb.GetStripeReque
 	}
 	s.RaiseMinLogIndex(response.GetLogIndex())
 	view := &View{StripeID: stripeID, LogIndex: response.GetLogIndex(), Stripe: response.GetStripe(), Writer: response.GetWriter(), restores: response.GetRestores()}
-	view.fragmentFormat = s.GetFragmentFormat()
+	view.site, view.fragmentFormat, view.checkPlacedFragment = s.Principal.Site, s.GetFragmentFormat(), s.CheckPlacedFragment
 	if len(response.SiblingStores) > 0 {
 		view.refuseSiblingGroups = func(ctx context.Context, groupIndex int) error {
 			return s.RefuseSiblingGroups(ctx, response.SiblingStores, stripeID, groupIndex)

@@ -27,7 +27,13 @@ func PrepareRestore(tx kv.Writer, entry kv.LogEntry, backupIndex uint64) error {
 		return fmt.Errorf("the first log index after a restore is %d; it must exceed the backup's index %d and stripe ID %d", entry.Index, backupIndex, t.Header.LastStripeId)
 	}
 	t.KeepsFragments = true
-	t.Header.Restores = append(t.Header.Restores, &pb.MetadataRestore{BackupLogIndex: backupIndex, LogIndex: entry.Index, BackupLastStripeId: t.Header.LastStripeId})
+	restore := &pb.MetadataRestore{BackupLogIndex: backupIndex, LogIndex: entry.Index, BackupLastStripeId: t.Header.LastStripeId}
+	if entry.Version >= version.V5 {
+		for _, site := range t.Table.Sites {
+			restore.BackupSites = append(restore.BackupSites, site.Name)
+		}
+	}
+	t.Header.Restores = append(t.Header.Restores, restore)
 	t.Header.LastStripeId, t.Header.FormatVersion = entry.Index, keyspace.GetFormatVersion(entry.Version)
 	t.Header.AreHoldsIncomplete = entry.Version >= version.V2
 	err = contentstate.ScanSessions(tx, func(sessionID uint64, session *pb.ProtectSession) error {

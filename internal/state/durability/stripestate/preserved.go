@@ -54,6 +54,14 @@ func IsPreserved(restores []*pb.MetadataRestore, generation uint64, isQueued boo
 	})
 }
 
+// IsAtLaterSite reports whether stripeID precedes an unreleased restore whose backup lacks the site of group.
+func IsAtLaterSite(restores []*pb.MetadataRestore, stripeID uint64, group *pb.Group) bool {
+	return slices.ContainsFunc(restores, func(restore *pb.MetadataRestore) bool {
+		return !restore.IsReleased && stripeID < restore.LogIndex &&
+			len(restore.BackupSites) > 0 && !slices.Contains(restore.BackupSites, group.Site)
+	})
+}
+
 // IsRecovered reports whether a restore knows all content of stripeID, so that the deletion queue speaks for it.
 func IsRecovered(restores []*pb.MetadataRestore, stripeID uint64) bool {
 	return slices.ContainsFunc(restores, func(restore *pb.MetadataRestore) bool {
