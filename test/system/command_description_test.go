@@ -36,7 +36,7 @@ func (w *world) newProjectDescribe(user, project string, isListed bool) *operati
 }
 
 // projectKinds are the kinds of the facts that end with their project.
-var projectKinds = []string{kindOwner, kindFrozen, kindGrant, kindTag, kindItem, kindRule, kindFollowed, kindMayBeMirrored, kindHeld, kindManifest, kindListed, kindGuest}
+var projectKinds = []string{kindOwner, kindOriginalOwner, kindFrozen, kindGrant, kindTag, kindItem, kindRule, kindFollowed, kindMayBeMirrored, kindHeld, kindManifest, kindListed, kindGuest}
 
 func (w *world) newProjectDelete(user, project string) *operation {
 	o, deletion := w.newUserOperation(user, []string{project}, "project", "delete", project, "--allow-frozen"), fmt.Sprint(w.allocateID())

@@ -80,7 +80,7 @@ func (w *world) newGuest(user, project, tag string) *operation {
 			w.guestLinks[guest] = link
 		}
 		s[guest] = isSet
-		return max(s.requireVersion4(), s.requireCreator(guest), s.requireGuestPolicies(guest), mayFailIf(s.reliesOnProjectOwner(guest)))
+		return max(s.requireVersion4(), s.requireCreator(guest), s.requireGuestPolicies(guest))
 	}
 	o.buildOpposite = func() *operation { return w.newTagDeletion(w.getOwner(project), project, tag) }
 	return o
@@ -116,7 +116,8 @@ func (s state) requireGuestPolicies(guest fact) verdict {
 	result := s.requireValue(newFact(kindGuestPolicy, getSite(creator)), "", "allow")
 	for _, collection := range collections {
 		owner, policy := s[newFact(kindOwner, collection)], newFact(kindGuestPolicy, collection)
-		isOwn := min(s.requireValue(newFact(kindOwner, collection), creator), s.requireValue(newFact(kindOwner, guest.name), owner))
+		isTrusted := max(s.requireValue(newFact(kindOwner, guest.name), owner), s.requireValue(newFact(kindOriginalOwner, guest.name), isSet))
+		isOwn := min(s.requireValue(newFact(kindOwner, collection), creator), isTrusted)
 		isAllowed := max(min(s.requireValue(policy, "allow"), max(s.requireValue(policy, ""), isOwn)), mayFailIf(s[newFact(kindGuestPolicy, getSite(owners[0]))] != ""))
 		items := itemSet{s, guest.name + "@" + tag, collection}.getTree()
 		if !slices.ContainsFunc(slices.Collect(maps.Values(items)), func(content string) bool { return content != unknown }) {
@@ -127,15 +128,9 @@ func (s state) requireGuestPolicies(guest fact) verdict {
 	return result
 }
 
-// reliesOnProjectOwner reports whether only the default of the project's owner may allow guest for a collection. That needs
-// a project that was created under version 5 and never transferred, which the model does not record.
-func (s state) reliesOnProjectOwner(guest fact) bool {
-	_, creator, _ := strings.Cut(guest.detail, " ")
-	return slices.ContainsFunc(collections, func(collection string) bool {
-		owner := s[newFact(kindOwner, collection)]
-		return owner != creator && owner == s[newFact(kindOwner, guest.name)] && s[newFact(kindGuestPolicy, collection)] != "allow"
-	})
-}
+// kindOriginalOwner is set for a project that was created under version 5 and never transferred. Only then do the
+// collections of its owner allow the guests of its managers by default.
+const kindOriginalOwner = "original-owner"
 
 // endGuests follows each operation. A guest that has lost its tag or its creator's right never returns.
 func (s state) endGuests() {

@@ -29,6 +29,7 @@ func buildHandover(w *world) *operation {
 	o.names = []string{name}
 	o.apply = func(s state) verdict {
 		s[newFact(kindTransferred, name)] = isSet
+		delete(s, newFact(kindOriginalOwner, name))
 		return max(s.requireVersion4(), s.requireValue(newFact(kindDisabled, owner), isSet))
 	}
 	o.buildOpposite = func() *operation { return w.newUserEnable(owner) }

@@ -224,6 +224,11 @@ func (w *world) newProjectCreate(user, project string) *operation {
 		owner := newFact(kindOwner, project)
 		result := max(s.requireActive(user), s.requireValue(owner, "", user), mayFailIf(s[owner] == user),
 			s.requireValue(newFact(kindReserved, project), ""))
+		if s[owner] == unknown || s[newFact(kindVersion, "")] == unknown {
+			s[newFact(kindOriginalOwner, project)] = unknown
+		} else if s[owner] == "" && s.hasVersion4() {
+			s[newFact(kindOriginalOwner, project)] = isSet
+		}
 		s[owner] = user
 		return result
 	}

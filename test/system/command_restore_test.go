@@ -252,6 +252,9 @@ func (w *world) revertState(backup savedBackup) state {
 		if grant := newPathFact(kindGrant, key.name, getOtherOwner(reverted[key])); reverted[grant] != "" && current[newFact(kindTransferred, key.name)] != "" {
 			reverted[grant] = unknown
 		}
+		if original := newFact(kindOriginalOwner, key.name); reverted[original] != current[original] {
+			reverted[original] = unknown // A survivor may know of the transfer.
+		}
 		reverted[key] = cmp.Or(current[key], reverted[key])
 	}
 	reverted.revertDeletions(current, backup.state)

@@ -16,6 +16,7 @@ func init() {
 func (s state) changeOwner(name, newOwner string) {
 	s[newFact(kindOwner, name)], s[newFact(kindTransferred, name)] = newOwner, isSet
 	delete(s, newPathFact(kindGrant, name, newOwner))
+	delete(s, newFact(kindOriginalOwner, name))
 }
 
 func (w *world) newTransfer(user, name string) *operation {
