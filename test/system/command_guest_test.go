@@ -80,7 +80,7 @@ func (w *world) newGuest(user, project, tag string) *operation {
 			w.guestLinks[guest] = link
 		}
 		s[guest] = isSet
-		return max(s.requireVersion4(), s.requireCreator(guest), s.requireGuestPolicies(guest))
+		return max(s.requireVersion4(), s.requireCreator(guest), s.requireGuestPolicies(guest, s.requireValue(newFact(kindOriginalOwner, project), isSet)))
 	}
 	o.buildOpposite = func() *operation { return w.newTagDeletion(w.getOwner(project), project, tag) }
 	return o
@@ -111,12 +111,13 @@ func (s state) requireCreator(guest fact) verdict {
 }
 
 // requireGuestPolicies returns mustFail if a policy forbids guest. The model lacks the withdrawn items, which count too.
-func (s state) requireGuestPolicies(guest fact) verdict {
+// managerTrust says whether the collections of the project's owner allow it by default.
+func (s state) requireGuestPolicies(guest fact, managerTrust verdict) verdict {
 	tag, creator, _ := strings.Cut(guest.detail, " ")
 	result := s.requireValue(newFact(kindGuestPolicy, getSite(creator)), "", "allow")
 	for _, collection := range collections {
 		owner, policy := s[newFact(kindOwner, collection)], newFact(kindGuestPolicy, collection)
-		isTrusted := max(s.requireValue(newFact(kindOwner, guest.name), owner), s.requireValue(newFact(kindOriginalOwner, guest.name), isSet))
+		isTrusted := max(s.requireValue(newFact(kindOwner, guest.name), owner), managerTrust)
 		isOwn := min(s.requireValue(newFact(kindOwner, collection), creator), isTrusted)
 		isAllowed := max(min(s.requireValue(policy, "allow"), max(s.requireValue(policy, ""), isOwn)), mayFailIf(s[newFact(kindGuestPolicy, getSite(owners[0]))] != ""))
 		items := itemSet{s, guest.name + "@" + tag, collection}.getTree()
@@ -182,7 +183,7 @@ func (w *world) checkGuests(s state, names []string, expectsAccess bool) {
 		if len(names) > 0 && !slices.Contains(names, guest.name) {
 			continue
 		}
-		switch max(s.requireValue(guest, isSet), s.requireCreator(guest), s.requireGuestPolicies(guest)) {
+		switch max(s.requireValue(guest, isSet), s.requireCreator(guest), s.requireGuestPolicies(guest, mustSucceed)) {
 		case mustFail:
 			w.requireThat(expectsAccess || w.getLandingStatus(link) != http.StatusOK, "%v has no access, but is served", guest)
 		case mustSucceed:
