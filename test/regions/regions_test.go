@@ -152,6 +152,12 @@ var testCases = []struct {
 	{"a new directory takes no rule from a deleted one", testReusedInode},
 	{"an archived link passes on its region", testArchivedLink},
 	{"a present link passes its region through an archived one", testChainThroughArchivedLink},
+	{"a rename keeps the rule of a replaced file", testReplacedFileInRenamedDirectory},
+	{"a rename keeps the region of each rotated directory", testRotatedDirectory},
+	{"a rename keeps the region of a link", testLinkInRenamedDirectory},
+	{"a rename refuses an unrelated narrowing", testRefusedNarrowingOfRenamedDirectory},
+	{"a rename into an unrelated region can be undone", testUndoneRename},
+	{"a hard link is not a rename", testHardLinksInTwoRegions},
 }
 
 func TestRegions(t *testing.T) {

@@ -36,3 +36,36 @@ func TestUnreadableRestrictedPathRefusesWiderSaves(t *testing.T) {
 	f.requireExit(0, "protect", "survey:objects")
 	f.requireStoredInRegion("north", "survey", "objects/unseen", []byte("survey:objects/unseen"))
 }
+
+func TestUnreadablePathBehindRestrictedLinkRefusesWiderSaves(t *testing.T) {
+	t.Parallel()
+	if !simtest.RunWithFileModes(t) {
+		return
+	}
+	f := fixture{t, startFederation(t)}
+	for _, testCase := range []struct{ name, linkText, unreadablePath, renamedPath string }{
+		{"chain", "../staging/deep/current", "staging/deep", ""},
+		{"beneath", "../staging", "staging/deep", ""},
+		{"renamed", "../staging/deep/current", "m", "m"},
+	} {
+		name := testCase.name
+		directory := f.publishFiles(name, "n/a")
+		f.requireExit(0, "protect", name+":n", "--region", "north")
+		f.publishFiles(name, "scans/target", "staging/deep/other")
+		require.NoError(t, f.federation.PauseTarget(t.Context(), ownerSite+"-agent"))
+		f.setLink(directory, "staging/deep/current", "../../scans/target")
+		f.setLink(directory, "n/link", testCase.linkText)
+		if testCase.renamedPath != "" {
+			f.renamePath(directory, "n", testCase.renamedPath)
+		}
+		require.NoError(t, os.Chmod(filepath.Join(directory, testCase.unreadablePath), 0))
+		require.NoError(t, f.federation.ResumeTarget(t.Context(), ownerSite+"-agent"))
+
+		require.Error(t, f.federation.RunJSON(t.Context(), f.federation.GetUserProfile(ownerSite), &struct{}{}, "protect", name+":"))
+		require.Contains(t, f.requireExit(6, "protect", name+":scans"), `cannot read "`+testCase.unreadablePath)
+		f.requireRegion("", name+":scans/target")
+		require.NoError(t, os.Chmod(filepath.Join(directory, testCase.unreadablePath), 0o755))
+		f.requireExit(0, "protect", name+":")
+		f.requireRegion("north", name+":scans/target")
+	}
+}

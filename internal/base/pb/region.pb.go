@@ -929,11 +929,15 @@ func (x *ListRegionRulesResponse) GetNextPath() []byte {
 	return nil
 }
 
-// AgentRuleInodes is an agent's record of the files and directories that it has seen at the paths of a collection's rules.
+// AgentRuleInodes is an agent's record of the files and directories that it has seen at and above the paths of a collection's rules.
 type AgentRuleInodes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The entries of one path are in the order of their observation.
-	Entries       []*AgentRuleInodes_Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*AgentRuleInodes_Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// In the byte order of their paths.
+	Rules []*AgentRuleInodes_Rule `protobuf:"bytes,2,rep,name=rules,proto3" json:"rules,omitempty"`
+	// Counts the updates that have added a rule or ended an entry.
+	Generation    uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -973,6 +977,20 @@ func (x *AgentRuleInodes) GetEntries() []*AgentRuleInodes_Entry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *AgentRuleInodes) GetRules() []*AgentRuleInodes_Rule {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *AgentRuleInodes) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 type ResolveRegionsRequest_File struct {
@@ -1144,7 +1162,10 @@ type AgentRuleInodes_Entry struct {
 	Path  []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	Inode uint64                 `protobuf:"varint,2,opt,name=inode,proto3" json:"inode,omitempty"`
 	// 0 if the file system reports none.
-	BirthNs       int64 `protobuf:"varint,3,opt,name=birth_ns,json=birthNs,proto3" json:"birth_ns,omitempty"`
+	BirthNs int64     `protobuf:"varint,3,opt,name=birth_ns,json=birthNs,proto3" json:"birth_ns,omitempty"`
+	Type    EntryType `protobuf:"varint,4,opt,name=type,proto3,enum=fedstore.v1.EntryType" json:"type,omitempty"`
+	// The generation that found the inode no longer at path, or 0.
+	EndGeneration uint64 `protobuf:"varint,5,opt,name=end_generation,json=endGeneration,proto3" json:"end_generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1196,6 +1217,81 @@ func (x *AgentRuleInodes_Entry) GetInode() uint64 {
 func (x *AgentRuleInodes_Entry) GetBirthNs() int64 {
 	if x != nil {
 		return x.BirthNs
+	}
+	return 0
+}
+
+func (x *AgentRuleInodes_Entry) GetType() EntryType {
+	if x != nil {
+		return x.Type
+	}
+	return EntryType_ENTRY_TYPE_FILE
+}
+
+func (x *AgentRuleInodes_Entry) GetEndGeneration() uint64 {
+	if x != nil {
+		return x.EndGeneration
+	}
+	return 0
+}
+
+type AgentRuleInodes_Rule struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// Empty if the core no longer has the rule.
+	Regions         []string `protobuf:"bytes,2,rep,name=regions,proto3" json:"regions,omitempty"`
+	FirstGeneration uint64   `protobuf:"varint,3,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *AgentRuleInodes_Rule) Reset() {
+	*x = AgentRuleInodes_Rule{}
+	mi := &file_fedstore_v1_region_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgentRuleInodes_Rule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgentRuleInodes_Rule) ProtoMessage() {}
+
+func (x *AgentRuleInodes_Rule) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_region_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgentRuleInodes_Rule.ProtoReflect.Descriptor instead.
+func (*AgentRuleInodes_Rule) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_region_proto_rawDescGZIP(), []int{12, 1}
+}
+
+func (x *AgentRuleInodes_Rule) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *AgentRuleInodes_Rule) GetRegions() []string {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
+func (x *AgentRuleInodes_Rule) GetFirstGeneration() uint64 {
+	if x != nil {
+		return x.FirstGeneration
 	}
 	return 0
 }
@@ -1279,13 +1375,23 @@ const file_fedstore_v1_region_proto_rawDesc = "" +
 	"\tnext_path\x18\x02 \x01(\fR\bnextPath\x1aK\n" +
 	"\bPathRule\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12+\n" +
-	"\x04rule\x18\x02 \x01(\v2\x17.fedstore.v1.RegionRuleR\x04rule\"\x9d\x01\n" +
+	"\x04rule\x18\x02 \x01(\v2\x17.fedstore.v1.RegionRuleR\x04rule\"\xab\x03\n" +
 	"\x0fAgentRuleInodes\x12<\n" +
-	"\aentries\x18\x01 \x03(\v2\".fedstore.v1.AgentRuleInodes.EntryR\aentries\x1aL\n" +
+	"\aentries\x18\x01 \x03(\v2\".fedstore.v1.AgentRuleInodes.EntryR\aentries\x127\n" +
+	"\x05rules\x18\x02 \x03(\v2!.fedstore.v1.AgentRuleInodes.RuleR\x05rules\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x1a\x9f\x01\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x19\n" +
-	"\bbirth_ns\x18\x03 \x01(\x03R\abirthNs*`\n" +
+	"\bbirth_ns\x18\x03 \x01(\x03R\abirthNs\x12*\n" +
+	"\x04type\x18\x04 \x01(\x0e2\x16.fedstore.v1.EntryTypeR\x04type\x12%\n" +
+	"\x0eend_generation\x18\x05 \x01(\x04R\rendGeneration\x1a_\n" +
+	"\x04Rule\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x18\n" +
+	"\aregions\x18\x02 \x03(\tR\aregions\x12)\n" +
+	"\x10first_generation\x18\x03 \x01(\x04R\x0ffirstGeneration*`\n" +
 	"\rNarrowingStep\x12\x18\n" +
 	"\x14NARROWING_STEP_BEGIN\x10\x00\x12\x1a\n" +
 	"\x16NARROWING_STEP_CONFIRM\x10\x01\x12\x19\n" +
@@ -1308,7 +1414,7 @@ func file_fedstore_v1_region_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_region_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fedstore_v1_region_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_fedstore_v1_region_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_fedstore_v1_region_proto_goTypes = []any{
 	(NarrowingStep)(0),                       // 0: fedstore.v1.NarrowingStep
 	(*CollectionRegions)(nil),                // 1: fedstore.v1.CollectionRegions
@@ -1328,31 +1434,35 @@ var file_fedstore_v1_region_proto_goTypes = []any{
 	(*ResolveRegionsResponse_Store)(nil),     // 15: fedstore.v1.ResolveRegionsResponse.Store
 	(*ListRegionRulesResponse_PathRule)(nil), // 16: fedstore.v1.ListRegionRulesResponse.PathRule
 	(*AgentRuleInodes_Entry)(nil),            // 17: fedstore.v1.AgentRuleInodes.Entry
-	(*Subject)(nil),                          // 18: fedstore.v1.Subject
-	(*FileVersion)(nil),                      // 19: fedstore.v1.FileVersion
+	(*AgentRuleInodes_Rule)(nil),             // 18: fedstore.v1.AgentRuleInodes.Rule
+	(*Subject)(nil),                          // 19: fedstore.v1.Subject
+	(*FileVersion)(nil),                      // 20: fedstore.v1.FileVersion
+	(EntryType)(0),                           // 21: fedstore.v1.EntryType
 }
 var file_fedstore_v1_region_proto_depIdxs = []int32{
 	3,  // 0: fedstore.v1.StripeSummary.paths:type_name -> fedstore.v1.PathRange
 	0,  // 1: fedstore.v1.NarrowRegionCommand.step:type_name -> fedstore.v1.NarrowingStep
 	0,  // 2: fedstore.v1.NarrowRegionRequest.step:type_name -> fedstore.v1.NarrowingStep
-	18, // 3: fedstore.v1.NarrowRegionRequest.subject:type_name -> fedstore.v1.Subject
-	19, // 4: fedstore.v1.NarrowRegionResponse.shared_files:type_name -> fedstore.v1.FileVersion
+	19, // 3: fedstore.v1.NarrowRegionRequest.subject:type_name -> fedstore.v1.Subject
+	20, // 4: fedstore.v1.NarrowRegionResponse.shared_files:type_name -> fedstore.v1.FileVersion
 	14, // 5: fedstore.v1.ResolveRegionsRequest.files:type_name -> fedstore.v1.ResolveRegionsRequest.File
 	15, // 6: fedstore.v1.ResolveRegionsResponse.stores:type_name -> fedstore.v1.ResolveRegionsResponse.Store
 	16, // 7: fedstore.v1.ListRegionRulesResponse.rules:type_name -> fedstore.v1.ListRegionRulesResponse.PathRule
 	17, // 8: fedstore.v1.AgentRuleInodes.entries:type_name -> fedstore.v1.AgentRuleInodes.Entry
-	2,  // 9: fedstore.v1.ListRegionRulesResponse.PathRule.rule:type_name -> fedstore.v1.RegionRule
-	9,  // 10: fedstore.v1.Regions.ResolveRegions:input_type -> fedstore.v1.ResolveRegionsRequest
-	11, // 11: fedstore.v1.Regions.ListRegionRules:input_type -> fedstore.v1.ListRegionRulesRequest
-	7,  // 12: fedstore.v1.Regions.NarrowRegion:input_type -> fedstore.v1.NarrowRegionRequest
-	10, // 13: fedstore.v1.Regions.ResolveRegions:output_type -> fedstore.v1.ResolveRegionsResponse
-	12, // 14: fedstore.v1.Regions.ListRegionRules:output_type -> fedstore.v1.ListRegionRulesResponse
-	8,  // 15: fedstore.v1.Regions.NarrowRegion:output_type -> fedstore.v1.NarrowRegionResponse
-	13, // [13:16] is the sub-list for method output_type
-	10, // [10:13] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	18, // 9: fedstore.v1.AgentRuleInodes.rules:type_name -> fedstore.v1.AgentRuleInodes.Rule
+	2,  // 10: fedstore.v1.ListRegionRulesResponse.PathRule.rule:type_name -> fedstore.v1.RegionRule
+	21, // 11: fedstore.v1.AgentRuleInodes.Entry.type:type_name -> fedstore.v1.EntryType
+	9,  // 12: fedstore.v1.Regions.ResolveRegions:input_type -> fedstore.v1.ResolveRegionsRequest
+	11, // 13: fedstore.v1.Regions.ListRegionRules:input_type -> fedstore.v1.ListRegionRulesRequest
+	7,  // 14: fedstore.v1.Regions.NarrowRegion:input_type -> fedstore.v1.NarrowRegionRequest
+	10, // 15: fedstore.v1.Regions.ResolveRegions:output_type -> fedstore.v1.ResolveRegionsResponse
+	12, // 16: fedstore.v1.Regions.ListRegionRules:output_type -> fedstore.v1.ListRegionRulesResponse
+	8,  // 17: fedstore.v1.Regions.NarrowRegion:output_type -> fedstore.v1.NarrowRegionResponse
+	15, // [15:18] is the sub-list for method output_type
+	12, // [12:15] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_region_proto_init() }
@@ -1368,7 +1478,7 @@ func file_fedstore_v1_region_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_region_proto_rawDesc), len(file_fedstore_v1_region_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

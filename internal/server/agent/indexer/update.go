@@ -42,6 +42,8 @@ type Service struct {
 	// rescanLimiter paces scheduled scans in files, and hashLimiter background hashing in bytes.
 	rescanLimiter, hashLimiter *rate.Limiter
 	metrics                    metrics
+	// BeginScanObserver may be replaced before the first scan.
+	BeginScanObserver ScanObserver
 
 	mutex sync.Mutex
 	// updaters holds, by collection name, the state of its scans.
@@ -57,7 +59,7 @@ func NewService(registry *collections.Registry) *Service {
 		hashLimiter:   rate.NewLimiter(backgroundBytesPerSecond, backgroundBytesPerSecond/10),
 		metrics:       newMetrics(runtime.Metrics),
 	}
-	registry.Observer = x
+	registry.Observer, x.BeginScanObserver = x, ignoreScan
 	return x
 }
 
@@ -269,7 +271,10 @@ func (u *Updater) UpdateIndex(ctx context.Context, update Update) (*pb.Position,
 	if coversCollection(update.Targets) {
 		batches.skipped.observeJob(&job)
 	}
+	observeChanges, endScan := u.Indexer.BeginScanObserver(ctx, update.Collection)
+	defer endScan()
 	job.Submit = func(ctx context.Context, changes []statcache.Change) error {
+		observeChanges(changes)
 		if update.ObserveChanges != nil {
 			update.ObserveChanges(changes)
 		}

@@ -30,11 +30,21 @@ type Service struct {
 	originals *originals.Service
 	compactor *compactor.Service
 	runtime   *node.Runtime
+
+	trackedInodesMutex sync.Mutex
+	// trackedInodesByName caches the results of loadTrackedInodes.
+	trackedInodesByName map[string]observedInodes
 }
 
-// NewService returns a service that moves data with compactions, and saves shared files from reads.
+// NewService returns a service that moves data with compactions, and saves shared files from reads. It must precede
+// the first scan.
 func NewService(reads *originals.Service, compactions *compactor.Service) *Service {
-	return &Service{reads.Registry, reads.Indexer, reads, compactions, reads.Registry.Runtime}
+	s := &Service{
+		registry: reads.Registry, indexer: reads.Indexer, originals: reads, compactor: compactions, runtime: reads.Registry.Runtime,
+		trackedInodesByName: map[string]observedInodes{},
+	}
+	s.indexer.BeginScanObserver = s.beginScanObserver
+	return s
 }
 
 // Target is the part of a request that lies in one collection.

@@ -4,166 +4,152 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/linktree"
+	"github.com/fedstore/fedstore/internal/server/agent/scan"
 	"github.com/fedstore/fedstore/internal/server/agent/statcache"
 )
 
-// A rule belongs to a path. So that a rename does not end it, the agent records the inode at each such path, and a
-// protect that finds the inode at another path gives that the same region.
-
-// maxInodesPerPath bounds the record for a path that is replaced often. A protect that finds a former inode records it
-// for its new path.
-const maxInodesPerPath = 8
-
-func (p *Policy) getInodesFileName() string { return "rule-inodes-" + p.collection.Name }
-
-// RecordRuleInodes records the inodes that the paths of all rules have now.
-func (p *Policy) RecordRuleInodes(ctx context.Context) error {
-	if err := p.loadRules(); err != nil || p.requestedRegion == "" && p.getRules().UniformRegion != "" {
-		return err
+// findRenamedPaths returns the indexed paths to which the rename of a path above or within subtrees has taken one of rules.
+func (p *Policy) findRenamedPaths(ctx context.Context, rules *ruleSet, subtrees []string) ([]unboundTargets, error) {
+	history, err := p.loadInodeHistory(rules)
+	if err != nil || len(history.record.Entries) == 0 {
+		return nil, err
 	}
-	rules, err := p.listRules(ctx)
+	inodeByPath, observed, err := p.findRecordedInodes(ctx, history, subtrees)
+	if err != nil || len(inodeByPath) == 0 {
+		return nil, err
+	}
+	job, release, err := p.service.indexer.GetUpdater(p.collection.Name).PrepareRootlessJob(p.collection)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	hasRule := map[string]bool{}
-	for _, subtrees := range rules.subtreesByRegion {
-		for path := range subtrees {
-			hasRule[path] = true
+	defer release()
+	sourcesByRegion := map[string]map[string]string{}
+	for path, inode := range inodeByPath {
+		for _, rule := range history.listRenamedRules(path, inode, observed) {
+			if record, err := job.Cache.GetRecord(rule.path); err != nil {
+				return nil, err
+			} else if record == nil {
+				continue
+			}
+			if sourcesByRegion[rule.region] == nil {
+				sourcesByRegion[rule.region] = map[string]string{}
+			}
+			sourcesByRegion[rule.region][rule.path] = rule.formerPath
 		}
 	}
-	delete(hasRule, "")
-	observedByPath := p.readInodes(ctx, slices.Sorted(maps.Keys(hasRule)))
-	record := &pb.AgentRuleInodes{}
-	return p.service.registry.UpdateRecord(p.getInodesFileName(), record, func() {
-		entriesByPath := map[string][]*pb.AgentRuleInodes_Entry{}
-		for _, entry := range record.Entries {
-			// A restore can remove a rule until it is repeated, so an entry stays without one.
-			if path := string(entry.Path); !isSameInode(entry, observedByPath[path]) {
-				entriesByPath[path] = append(entriesByPath[path], entry)
-			}
-		}
-		for path, entry := range observedByPath {
-			if entry != nil {
-				entriesByPath[path] = append(entriesByPath[path], entry)
-			}
-		}
-		record.Entries = nil
-		for _, path := range slices.Sorted(maps.Keys(entriesByPath)) {
-			entries := entriesByPath[path]
-			record.Entries = append(record.Entries, entries[max(0, len(entries)-maxInodesPerPath):]...)
+	var renamed []unboundTargets
+	for _, ruleRegion := range slices.Sorted(maps.Keys(sourcesByRegion)) {
+		renamed = append(renamed, newUnboundTargets(ruleRegion, sourcesByRegion[ruleRegion], newRenameRefusal))
+	}
+	return renamed, nil
+}
+
+// findRecordedInodes returns the indexed paths above and within subtrees whose inode number history has for another path,
+// and what both paths have now.
+func (p *Policy) findRecordedInodes(
+	ctx context.Context, history *inodeHistory, subtrees []string,
+) (inodeByPath map[string]uint64, _ observedInodes, _ error) {
+	inodeByPath, needsRead := map[string]uint64{}, map[string]bool{}
+	err := p.scanRecords(subtrees, func(indexed statcache.PathRecord) {
+		for _, entry := range history.listFormerEntries(indexed.Path, indexed.Inode, nil) {
+			inodeByPath[indexed.Path], needsRead[indexed.Path], needsRead[string(entry.Path)] = indexed.Inode, true, true
 		}
 	})
+	if err != nil {
+		return nil, nil, err
+	}
+	observed := p.readInodes(ctx, slices.Sorted(maps.Keys(needsRead)))
+	return inodeByPath, observed, context.Cause(ctx)
 }
 
-func isSameInode(recorded, observed *pb.AgentRuleInodes_Entry) bool {
-	return observed != nil && recorded.Inode == observed.Inode && recorded.BirthNs == observed.BirthNs
-}
-
-// readInodes returns nil for each of paths that is absent or cannot be identified. It omits those that it cannot read, and
-// gives up after pathCheckTimeout without progress.
-func (p *Policy) readInodes(ctx context.Context, paths []string) map[string]*pb.AgentRuleInodes_Entry {
-	type result struct {
-		path  string
-		entry *pb.AgentRuleInodes_Entry
-		err   error
-	}
-	entryByPath, results := map[string]*pb.AgentRuleInodes_Entry{}, make(chan result, len(paths))
-	if len(paths) == 0 {
-		return entryByPath
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		defer close(results)
-		root, err := p.service.originals.OpenRoot(p.collection.Id)
-		if err != nil {
-			return
-		}
-		defer root.Close()
-		for i := 0; i < len(paths) && ctx.Err() == nil; i++ {
-			entry, err := readInode(root, paths[i])
-			results <- result{paths[i], entry, err}
-		}
-	}()
-	for workCount := &p.service.registry.GetState(p.collection.Name).WorkCount; ; workCount.Add(1) {
-		select {
-		case next, isOpen := <-results:
-			if !isOpen {
-				return entryByPath
-			}
-			if next.err == nil || dataset.IsAbsent(next.err) {
-				entryByPath[next.path] = next.entry
-			}
-		case <-time.After(pathCheckTimeout):
-			return entryByPath
-		}
-	}
-}
-
-// readInode returns nil if the inode number alone would identify a regular file, because those are reused too often.
-func readInode(root *dataset.Directory, path string) (*pb.AgentRuleInodes_Entry, error) {
-	parentPath, name := dataset.SplitPath(path)
-	parent, err := root.OpenDirectory(parentPath)
+// findRenamedSubtrees returns, by region, the paths in the whole collection to which a rename may have taken links. It searches
+// only if a recorded directory or link has left its path. The index may lack the new path, because that is unreadable or recent,
+// so it also examines failedPaths and the former directories.
+func (p *Policy) findRenamedSubtrees(ctx context.Context, rules *ruleSet, job scan.Job, failedPaths [][]byte) (map[string][]string, error) {
+	history, err := p.loadInodeHistory(rules)
 	if err != nil {
 		return nil, err
 	}
-	defer parent.Close()
-	stat, err := parent.GetStat(name)
-	if err != nil {
-		return nil, err
-	}
-	entry := &pb.AgentRuleInodes_Entry{Path: []byte(path), Inode: stat.Inode}
-	if birthTime := parent.GetBirthTime(name); !birthTime.IsZero() {
-		entry.BirthNs = birthTime.UnixNano()
-	} else if !stat.Type.IsDirectory() {
+	formerParents := p.listFormerParents(ctx, history)
+	if len(formerParents) == 0 {
 		return nil, nil
 	}
-	return entry, nil
-}
-
-// findRenamedPaths returns the indexed paths above and within subtrees that have the inode of another path of rules.
-func (p *Policy) findRenamedPaths(ctx context.Context, rules *ruleSet, subtrees []string) ([]unboundTargets, error) {
-	record := &pb.AgentRuleInodes{}
-	if err := p.service.registry.ReadRecord(p.getInodesFileName(), record); err != nil || len(record.Entries) == 0 {
+	renamed, err := p.findRenamedPaths(ctx, rules, []string{""})
+	if err != nil {
 		return nil, err
 	}
-	entriesByInode, formerByPath := map[uint64][]*pb.AgentRuleInodes_Entry{}, map[string][]*pb.AgentRuleInodes_Entry{}
-	for _, entry := range record.Entries {
-		entriesByInode[entry.Inode] = append(entriesByInode[entry.Inode], entry)
+	pathsByRegion := map[string][]string{}
+	for _, targets := range renamed {
+		pathsByRegion[targets.region] = targets.sortedPaths
 	}
-	err := p.scanRecords(subtrees, func(indexed statcache.PathRecord) {
-		for _, entry := range entriesByInode[indexed.Inode] {
-			if string(entry.Path) != indexed.Path {
-				formerByPath[indexed.Path] = append(formerByPath[indexed.Path], entry)
-			}
+	var candidates []string
+	for _, path := range failedPaths {
+		if len(path) > 0 {
+			candidates = append(candidates, string(path))
 		}
+	}
+	err = job.Tasks.RunTask(ctx, func() error {
+		for i := 0; i < len(formerParents) && ctx.Err() == nil; i++ {
+			job.WorkCount.Add(1)
+			candidates = append(candidates, listRecordedChildren(job.Root, formerParents[i], history)...)
+		}
+		return ctx.Err()
 	})
 	if err != nil {
 		return nil, err
 	}
-	observedByPath := p.readInodes(ctx, slices.Sorted(maps.Keys(formerByPath)))
-	var renamed []unboundTargets
-	for _, ruleRegion := range slices.Sorted(maps.Keys(rules.subtreesByRegion)) {
-		sourceByPath := map[string]string{}
-		for path, entries := range formerByPath {
-			observed, isRead := observedByPath[path]
-			for _, entry := range entries {
-				if _, hasRule := rules.subtreesByRegion[ruleRegion][string(entry.Path)]; hasRule && (!isRead || isSameInode(entry, observed)) {
-					sourceByPath[path] = string(entry.Path)
-				}
-			}
+	observed := p.readInodes(ctx, candidates)
+	for path, entry := range observed {
+		if !entry.GetType().IsDirectory() || job.Filter.IsSubtreeExcluded(path) {
+			continue
 		}
-		if len(sourceByPath) > 0 {
-			renamed = append(renamed, newUnboundTargets(ruleRegion, sourceByPath, newRenameRefusal))
+		for _, rule := range history.listRenamedRules(path, entry.Inode, observed) {
+			pathsByRegion[rule.region] = append(pathsByRegion[rule.region], rule.path)
 		}
 	}
-	return renamed, context.Cause(ctx)
+	return pathsByRegion, context.Cause(ctx)
+}
+
+// listFormerParents returns the parents of the paths that no longer have a directory or link that history has for them.
+func (p *Policy) listFormerParents(ctx context.Context, history *inodeHistory) []string {
+	entriesByPath, isParent := map[string][]*inodeEntry{}, map[string]bool{}
+	for _, entry := range history.record.Entries {
+		if entry.Type.IsDirectory() || entry.Type == pb.EntryType_ENTRY_TYPE_SYMLINK {
+			entriesByPath[string(entry.Path)] = append(entriesByPath[string(entry.Path)], entry)
+		}
+	}
+	observed := p.readInodes(ctx, slices.Sorted(maps.Keys(entriesByPath)))
+	for path, entries := range entriesByPath {
+		if slices.ContainsFunc(entries, func(entry *inodeEntry) bool { return !isSameInode(entry, observed[path]) }) {
+			parent, _ := dataset.SplitPath(path)
+			isParent[parent] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(isParent))
+}
+
+// listRecordedChildren returns the paths in the directory at path whose inode number history has for another path. It ignores
+// errors: the search for links reports an unreadable ancestor of a rule.
+func listRecordedChildren(root *dataset.Directory, path string, history *inodeHistory) (children []string) {
+	directory, err := root.OpenDirectory(path)
+	if err != nil {
+		return nil
+	}
+	defer directory.Close()
+	_ = directory.ListEntries(func(entries []dataset.Entry) bool {
+		for _, entry := range entries {
+			if child := dataset.JoinPath(path, entry.Name); len(history.listFormerEntries(child, entry.Inode, nil)) > 0 {
+				children = append(children, child)
+			}
+		}
+		return true
+	})
+	return children
 }
 
 // scanRecords visits the records of the stat cache above and within subtrees.
@@ -197,5 +183,6 @@ func (p *Policy) scanRecords(subtrees []string, visit func(statcache.PathRecord)
 }
 
 func newRenameRefusal(formerPath, formerRegion, path string, cause error) error {
-	return errcode.New(errcode.Placement, "%q in region %q has been renamed, and now includes %q: %w", formerPath, formerRegion, path, cause)
+	return errcode.New(errcode.Placement, "%q in region %q has been renamed, and now includes %q: %w; if the regions conflict, "+
+		"undo the rename, or move it to a path without a region", formerPath, formerRegion, path, cause)
 }
