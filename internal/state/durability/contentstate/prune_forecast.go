@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/fedstore/fedstore/internal/base/copystate"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
@@ -17,6 +18,8 @@ type PrunedCopy struct {
 	SnapshotID uint64
 	// IsMarked is pb.DurableCopy.has_project_item.
 	IsMarked bool
+	// State applies while a project pins the copy.
+	State copystate.State
 }
 
 // PruneForecast finds the copies that lose their last snapshot to one prune, before or after that has been applied.
@@ -56,11 +59,11 @@ func findLastSnapshotID(snapshots []*pb.Snapshot, ranges ...stageRange) (id uint
 	return id
 }
 
-// ListPrunedCopies also reports whether path has a copy that stays. It ignores directories and released copies.
-func (f *PruneForecast) ListPrunedCopies(path []byte) (pruned []PrunedCopy, hasKeptCopy bool, _ error) {
+// ListPrunedCopies also returns the state of each copy of path that stays. It ignores directories and released copies.
+func (f *PruneForecast) ListPrunedCopies(path []byte) (pruned []PrunedCopy, keptStates []copystate.State, _ error) {
 	copies, err := f.ListCopies(path, nil)
 	if err != nil {
-		return nil, false, err
+		return nil, nil, err
 	}
 	for _, durableCopy := range copies {
 		if !IsKept(f.State, durableCopy) || durableCopy.File.Type.IsDirectory() {
@@ -68,13 +71,17 @@ func (f *PruneForecast) ListPrunedCopies(path []byte) (pruned []PrunedCopy, hasK
 		}
 		ranges, err := f.references.listRanges(durableCopy.File)
 		if err != nil {
-			return nil, false, err
+			return nil, nil, err
+		}
+		state, err := f.classifyCopy(durableCopy)
+		if err != nil {
+			return nil, nil, err
 		}
 		if IsOutsideSnapshots(durableCopy) || durableCopy.KeepUntilNs == math.MaxInt64 || findLastSnapshotID(f.kept, ranges...) != 0 {
-			hasKeptCopy = true
+			keptStates = append(keptStates, state)
 		} else {
-			pruned = append(pruned, PrunedCopy{durableCopy.File, findLastSnapshotID(f.pruned, ranges...), durableCopy.HasProjectItem})
+			pruned = append(pruned, PrunedCopy{durableCopy.File, findLastSnapshotID(f.pruned, ranges...), durableCopy.HasProjectItem, state})
 		}
 	}
-	return pruned, hasKeptCopy, nil
+	return pruned, keptStates, nil
 }

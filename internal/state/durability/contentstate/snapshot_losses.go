@@ -11,14 +11,13 @@ import (
 type LossCounter struct {
 	*TreeReader
 	references    *ReferenceReader
-	losses        LossDetector
 	countsByRange map[stageRange]uint64
 }
 
 // NewLossCounter returns a counter that the caller must close. reader is a point-in-time view.
 func NewLossCounter(reader kv.Reader, collectionID uint64) (*LossCounter, error) {
 	tree, err := NewTreeReader(reader, collectionID)
-	return &LossCounter{tree, NewReferenceReader(reader, collectionID), LossDetector{Reader: reader}, map[stageRange]uint64{}}, err
+	return &LossCounter{tree, NewReferenceReader(reader, collectionID), map[stageRange]uint64{}}, err
 }
 
 // Close returns the error, if any, that ended an iteration.

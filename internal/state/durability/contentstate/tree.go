@@ -78,13 +78,16 @@ type TreeReader struct {
 	collectionID    uint64
 	entries, copies pathCursor
 	// State is as it was before the reader was opened.
-	State *pb.SnapshotState
-	entry TreeEntry
+	State  *pb.SnapshotState
+	entry  TreeEntry
+	losses LossDetector
+	// isLossImpossible is set if too few sites are impaired for any copy to be lost.
+	isLossImpossible bool
 }
 
 // NewTreeReader returns a reader that the caller must close.
 func NewTreeReader(reader kv.Reader, collectionID uint64) (r *TreeReader, err error) {
-	r = &TreeReader{collectionID: collectionID}
+	r = &TreeReader{collectionID: collectionID, losses: LossDetector{Reader: reader}}
 	if r.State, err = GetSnapshotState(reader, collectionID); err != nil {
 		return nil, err
 	}
@@ -168,18 +171,6 @@ func (r *TreeReader) findLastSnapshot(
 		snapshots = snapshots[:slices.IndexFunc(snapshots, func(snapshot *pb.Snapshot) bool { return snapshot.StageId >= stageID })]
 	}
 	return nil, nil
-}
-
-// FindRestorableSnapshot is FindLastSnapshot, but skips an entry that is missing or whose copy has been deleted.
-func (r *TreeReader) FindRestorableSnapshot(path []byte, snapshots []*pb.Snapshot) (*pb.Snapshot, error) {
-	return r.findLastSnapshot(path, snapshots, func(entry TreeEntry) (bool, error) {
-		file := &pb.FileVersion{Path: path}
-		if needsCopy, err := entry.Decode(file); !needsCopy {
-			return !entry.IsDeletion() && !entry.IsMissing(), err
-		}
-		durableCopy, err := r.FindCopy(file)
-		return durableCopy != nil, err
-	})
 }
 
 // FindPendingEntry returns the entry of path in an open stage if its content has yet to be saved, or nil.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/fedstore/fedstore/internal/base/copystate"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
@@ -15,8 +16,9 @@ import (
 
 // prunedPath has a copy that loses its last snapshot to the prune.
 type prunedPath struct {
-	copies      []contentstate.PrunedCopy
-	hasKeptCopy bool
+	copies []contentstate.PrunedCopy
+	// keptStates are those of the copies that do not depend on the pruned snapshots.
+	keptStates []copystate.State
 	// isMissing is set if the last snapshot could not read the file, so its index entry proves no original.
 	isMissing bool
 }
@@ -74,11 +76,11 @@ func (c *effectCounter) listPrunedPaths(start []byte) (paths []prunedPath, next 
 		return nil, nil, false, err
 	}
 	next, isDone, err = local.ScanTreePage(forecast.TreeReader, start, false, func(path []byte) (bool, error) {
-		copies, hasKeptCopy, err := forecast.ListPrunedCopies(path)
+		copies, keptStates, err := forecast.ListPrunedCopies(path)
 		if err == nil && slices.ContainsFunc(copies, func(pruned contentstate.PrunedCopy) bool { return pruned.SnapshotID != 0 }) {
 			var isMissing bool
 			isMissing, err = forecast.IsMissingFile(path, forecast.State.LastStageId)
-			paths = append(paths, prunedPath{copies, hasKeptCopy, isMissing})
+			paths = append(paths, prunedPath{copies, keptStates, isMissing})
 		}
 		return true, err
 	})
@@ -117,7 +119,8 @@ func (c *effectCounter) countPath(
 	if err != nil {
 		return err
 	}
-	isKept, lastSnapshotID := path.hasKeptCopy, uint64(0)
+	hasOriginal := !c.collection.Unpublished && !path.isMissing && len(currentHash) > 0
+	keptStates, isOriginalPruned, lastSnapshotID := path.keptStates, false, uint64(0)
 	for _, pruned := range path.copies {
 		projectNames, err := holds.ListHolders(pruned.File)
 		if err != nil {
@@ -129,10 +132,16 @@ func (c *effectCounter) countPath(
 				c.effects[pruned.SnapshotID].PinnedFileCounts[name]++
 			}
 		}
-		hasOriginal := !c.collection.Unpublished && !path.isMissing && bytes.Equal(currentHash, pruned.File.Hash)
-		isKept, lastSnapshotID = isKept || hasOriginal || len(projectNames) > 0, max(lastSnapshotID, pruned.SnapshotID)
+		isOriginalPruned = isOriginalPruned || bytes.Equal(currentHash, pruned.File.Hash)
+		if len(projectNames) > 0 {
+			keptStates = append(keptStates, pruned.State)
+		} else {
+			lastSnapshotID = max(lastSnapshotID, pruned.SnapshotID)
+		}
 	}
-	if !isKept {
+	// A remaining copy that is not saved suffices only for a file that has not been deleted.
+	isKept := slices.Contains(keptStates, copystate.Saved) || hasOriginal && (isOriginalPruned || len(keptStates) > 0)
+	if !isKept && lastSnapshotID != 0 {
 		c.effects[lastSnapshotID].LastCopyCount++
 	}
 	return nil

@@ -62,6 +62,15 @@ func (f *missingFixture) listSnapshots() []*pb.Snapshot {
 	return snapshots
 }
 
+func (f *missingFixture) reportDamage(stripe *pb.Stripe, groupIndex int) {
+	group := stripe.Groups[groupIndex]
+	_, err := f.driver.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ReportDamage{ReportDamage: &pb.ReportDamageCommand{
+		Site: group.Site, Store: group.Store,
+		Groups: []*pb.DamagedGroup{{StripeId: stripe.Id, GroupIndex: uint32(groupIndex), Generation: group.Generation}},
+	}}})
+	require.NoError(f.T, err)
+}
+
 func ignoreProgress() error { return nil }
 
 func TestPruneKeepsTheLastCopyOfAMissingFile(t *testing.T) {
@@ -88,15 +97,11 @@ func TestIndexEntryOfAMissingFileIsNoOriginal(t *testing.T) {
 
 func TestSnapshotCountsItsLostFiles(t *testing.T) {
 	f := newMissingFixture(t)
-	for i, group := range f.stripe.Groups[:placement.ParityGroupCount+1] {
+	for groupIndex := range placement.ParityGroupCount + 1 {
 		counts, err := f.countLostFiles(f.CollectionID, f.listSnapshots(), ignoreProgress)
 		require.NoError(t, err)
 		require.Empty(t, counts)
-		_, err = f.driver.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_ReportDamage{ReportDamage: &pb.ReportDamageCommand{
-			Site: group.Site, Store: group.Store,
-			Groups: []*pb.DamagedGroup{{StripeId: f.stripe.Id, GroupIndex: uint32(i), Generation: group.Generation}},
-		}}})
-		require.NoError(t, err)
+		f.reportDamage(f.stripe, groupIndex)
 	}
 	counts, err := f.countLostFiles(f.CollectionID, f.listSnapshots(), ignoreProgress)
 	require.NoError(t, err)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/copystate"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/kv/kvtest"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -68,10 +69,10 @@ func TestPruneForecastReadsEachVersionOnce(t *testing.T) {
 	meter := &kvtest.Meter{Writer: readOnlyState{Reader: f.replica.GetReader(raftgroup.Durability)}}
 	forecast, err := contentstate.NewPruneForecast(meter, f.CollectionID, nil)
 	require.NoError(t, err)
-	pruned, hasKeptCopy, err := forecast.ListPrunedCopies(files[0].Path)
+	pruned, keptStates, err := forecast.ListPrunedCopies(files[0].Path)
 	require.NoError(t, err)
 	require.NoError(t, forecast.Close())
 	require.Len(t, pruned, versionCount-1)
-	require.True(t, hasKeptCopy)
+	require.Equal(t, []copystate.State{copystate.Saved}, keptStates)
 	require.Less(t, meter.KeyCount, 5*versionCount)
 }
