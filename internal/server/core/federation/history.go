@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
@@ -41,6 +42,9 @@ func (s *service) runHistoryChecks(ctx context.Context) {
 		if replacement == nil {
 			replacement = s.findRegistryOfLostSites(ctx)
 		}
+		if replacement == nil {
+			replacement = s.findRegistryOfOwnReplica(ctx)
+		}
 		if err := s.runtime.Trust.AbandonHistory(replacement); err != nil {
 			s.runtime.Logger.Warn("cannot replace the site registry of an undone restore", "error", err)
 		}
@@ -56,14 +60,8 @@ const minLostSiteCount = 2
 // so that it cannot catch up. It returns nil while any other site may still have a replica of the cached history.
 func (s *service) findRegistryOfLostSites(ctx context.Context) (replacement *pb.SiteRegistry) {
 	cached := s.runtime.Trust.GetRegistry()
-	if !raftgroup.IsLaterHistory(cached.GetVersion(), 0) || s.replica.GetAppliedIndex(raftgroup.Access) != 0 {
+	if !raftgroup.IsLaterHistory(cached.GetVersion(), 0) || s.replica.GetAppliedIndex(raftgroup.Access) != 0 || !s.havePeersLeftHistory(ctx, cached) {
 		return nil
-	}
-	for _, site := range cached.Sites {
-		isPeer := site.Name != s.runtime.Principal.Site && site.State != pb.SiteState_SITE_STATE_LOST
-		if isPeer && !s.hasLeftHistory(ctx, site, cached.Version) {
-			return nil
-		}
 	}
 	// Only a core with a majority answers ReturnSite.
 	registries := s.askLostSites(ctx, func(ctx context.Context, peer pb.MembershipClient) (*pb.SiteRegistry, error) {
@@ -78,6 +76,26 @@ func (s *service) findRegistryOfLostSites(ctx context.Context) (replacement *pb.
 		}
 	}
 	return replacement
+}
+
+// findRegistryOfOwnReplica is for a core whose replica precedes the cached registry, which counts sites as lost and so
+// can prevent their majority. It returns nil while any site that is not lost may still have a replica of the cached history.
+func (s *service) findRegistryOfOwnReplica(ctx context.Context) *pb.SiteRegistry {
+	cached, appliedIndex := s.runtime.Trust.GetRegistry(), s.replica.GetAppliedIndex(raftgroup.Access)
+	hasLostSite := slices.ContainsFunc(cached.Sites, func(site *pb.Site) bool { return site.State == pb.SiteState_SITE_STATE_LOST })
+	if appliedIndex == 0 || !raftgroup.IsLaterHistory(cached.Version, appliedIndex) || !hasLostSite || !s.havePeersLeftHistory(ctx, cached) {
+		return nil
+	}
+	registry, _ := membership.GetRegistry(s.replica.GetReader(raftgroup.Access)) // The caller asks again.
+	return registry
+}
+
+// havePeersLeftHistory reports whether hasLeftHistory is true of every other site that cached does not count as lost.
+func (s *service) havePeersLeftHistory(ctx context.Context, cached *pb.SiteRegistry) bool {
+	return !slices.ContainsFunc(cached.Sites, func(site *pb.Site) bool {
+		isPeer := site.Name != s.runtime.Principal.Site && site.State != pb.SiteState_SITE_STATE_LOST
+		return isPeer && !s.hasLeftHistory(ctx, site, cached.Version)
+	})
 }
 
 // askLostSites returns, by site, the answers of lost sites that are of an earlier history than the cached registry.
@@ -141,7 +159,15 @@ func (s *service) hasLeftHistory(ctx context.Context, site *pb.Site, cachedVersi
 	if len(status.GetGroups()) > 0 {
 		return raftgroup.IsLaterHistory(cachedVersion, status.Groups[raftgroup.Access].AppliedIndex)
 	}
-	// The surviving history may count this site as lost, which leaves only the public calls.
-	registry, err := pb.NewMembershipClient(connection).GetDirectory(ctx, &pb.GetDirectoryRequest{})
-	return err == nil && raftgroup.IsLaterHistory(cachedVersion, registry.Version)
+	// The peer's registry may count this site as lost, which leaves only the public calls.
+	peer := pb.NewMembershipClient(connection)
+	registry, err := peer.GetDirectory(ctx, &pb.GetDirectoryRequest{})
+	if err != nil || raftgroup.IsLaterHistory(cachedVersion, registry.Version) {
+		return err == nil
+	}
+	if membership.FindSite(registry, s.runtime.Principal.Site).GetState() != pb.SiteState_SITE_STATE_LOST {
+		return false
+	}
+	_, err = peer.ReturnSite(ctx, &pb.Empty{})
+	return err != nil && errcode.Get(err) == errcode.NotFound
 }

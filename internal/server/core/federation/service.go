@@ -198,6 +198,10 @@ func (s *service) ReturnSite(ctx context.Context, _ *pb.Empty) (*pb.SiteRegistry
 		return nil, errcode.New(errcode.Denied, "%s is refused: only a core can report the return of its site", caller)
 	}
 	s.recordLostCore(ctx, caller)
+	if s.replica.GetAppliedIndex(raftgroup.Access) == 0 {
+		// hasLeftHistory depends on this code.
+		return nil, errcode.New(errcode.NotFound, "the core of site %q has an empty replica", s.runtime.Principal.Site)
+	}
 	registry, err := s.getCurrentRegistry(ctx)
 	site := membership.FindSite(registry, caller.Site)
 	if site.GetState() != pb.SiteState_SITE_STATE_LOST || site.GetRetired() {
