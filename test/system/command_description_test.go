@@ -21,7 +21,11 @@ func init() {
 		if w.state[newFact(kindOwner, project)] == "" {
 			w.runOperation(w.newProjectCreate(chooseOne(w, owners...), project), "")
 		}
-		return w.newProjectDelete(w.chooseActor(project), project)
+		user, isFrozen := w.chooseActor(project), w.state[newFact(kindFrozen, project)] == isSet
+		if isFrozen {
+			w.runOperation(w.newProjectDelete(user, project, false), "")
+		}
+		return w.newProjectDelete(user, project, isFrozen)
 	}, "project delete")
 }
 
@@ -38,10 +42,17 @@ func (w *world) newProjectDescribe(user, project string, isListed bool) *operati
 // projectKinds are the kinds of the facts that end with their project.
 var projectKinds = []string{kindOwner, kindOriginalOwner, kindFrozen, kindGrant, kindTag, kindItem, kindRule, kindFollowed, kindMayBeMirrored, kindHeld, kindManifest, kindListed, kindGuest}
 
-func (w *world) newProjectDelete(user, project string) *operation {
-	o, deletion := w.newUserOperation(user, []string{project}, "project", "delete", project, "--allow-frozen"), fmt.Sprint(w.allocateID())
+func (w *world) newProjectDelete(user, project string, allowsFrozen bool) *operation {
+	arguments := []string{"project", "delete", project}
+	if allowsFrozen {
+		arguments = append(arguments, "--allow-frozen")
+	}
+	o, deletion := w.newUserOperation(user, []string{project}, arguments...), fmt.Sprint(w.allocateID())
 	o.apply = func(s state) verdict {
 		result, reserved := max(s.requireVersion4(), s.requireOwner(user, project)), newFact(kindReserved, project)
+		if !allowsFrozen {
+			result = max(result, s.requireValue(newFact(kindFrozen, project), ""))
+		}
 		for key, value := range s {
 			if strings.Split(key.name, "@")[0] != project || !slices.Contains(projectKinds, key.kind) {
 				continue

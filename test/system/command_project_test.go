@@ -232,7 +232,7 @@ func (w *world) newProjectCreate(user, project string) *operation {
 		s[owner] = user
 		return result
 	}
-	o.buildOpposite = func() *operation { return w.newProjectDelete(user, project) }
+	o.buildOpposite = func() *operation { return w.newProjectDelete(user, project, false) }
 	return o
 }
 

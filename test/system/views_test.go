@@ -127,9 +127,10 @@ func (w *world) checkIndex(collection string, leaves []string) {
 
 // checkPartialProtect requires that a protect which names failed files has saved the other ones of versions, and each
 // regular file that has its original and no link's region. The paths of a project's failures have a collection.
+// A successful protect must leave none of versions unverified.
 func (w *world) checkPartialProtect(o *operation, versions []fileVersion) {
 	var output struct{ Failures []struct{ Path string } }
-	if o.result.DecodeJSON(&output) != nil || len(output.Failures) == 0 || o.lacksOriginals || slices.Contains(o.arguments, "--region") || w.mayHaveLostStripes {
+	if o.result.DecodeJSON(&output) != nil || len(output.Failures) == 0 && o.result.ExitCode != 0 || o.lacksOriginals || slices.Contains(o.arguments, "--region") || w.mayHaveLostStripes {
 		return
 	}
 	for _, version := range versions {
@@ -137,12 +138,16 @@ func (w *world) checkPartialProtect(o *operation, versions []fileVersion) {
 		if w.state.requireOwner(o.user, collection) != mustSucceed || !w.state.isScanned(collection) || version.content == "" || version.content == unknown {
 			continue
 		}
+		if len(output.Failures) == 0 {
+			w.requireThat(!w.copies[version].Unverified, "%v is unverified after a successful protect", version)
+			continue
+		}
 		isNamed := slices.ContainsFunc(output.Failures, func(failure struct{ Path string }) bool {
 			return isWithin(version.path, failure.Path) || isWithin(collection+"/"+version.path, failure.Path)
 		})
 		mayFail := strings.HasPrefix(version.content, linkPrefix) || w.getIndexedTree(w.state, collection)[version.path] != version.content ||
 			slices.Contains(w.listRestrictableLeaves(collection), version.path) || isWithin(version.path, otherRegionDirectory) || version.path == o.changedLeaf
-		w.requireThat(w.copies[version].hasKeptCopy() || isNamed && mayFail, "%v is not saved, and these files have failed: %v", version, output.Failures)
+		w.requireThat(w.copies[version].Durable || isNamed && (mayFail || w.copies[version].Unstable), "%v is not saved, and these files have failed: %v", version, output.Failures)
 	}
 }
 

@@ -231,7 +231,9 @@ func (p *project) listCopies(ctx context.Context, site string) error {
 		entries, err := p.listEntries(ctx, site, p.getTarget("archive"), client.ListOptions{Linearizable: true})
 		event.Files = map[string]string{}
 		for _, entry := range entries {
-			if !hasKeptCopy(entry) {
+			if entry.Unverified {
+				entry.Hash = history.UnverifiedCopy
+			} else if !entry.Durable {
 				entry.Hash = ""
 			}
 			event.Files[strings.TrimPrefix(entry.Path, p.collection+"/")] = entry.Hash
@@ -240,5 +242,6 @@ func (p *project) listCopies(ctx context.Context, site string) error {
 	})
 }
 
-// hasKeptCopy includes a copy that a running or interrupted protect has yet to verify.
+// hasKeptCopy includes a copy that a running or interrupted protect has yet to verify. It selects the
+// copies that must be readable or must not exist, and is no proof of a successful protect.
 func hasKeptCopy(entry client.Entry) bool { return entry.Durable || entry.Unverified }

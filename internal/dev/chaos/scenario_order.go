@@ -68,7 +68,8 @@ func (c *campaign) createCommandPairs(ctx context.Context, site, memberSite, suf
 	return pairs, group.Wait()
 }
 
-// getDurableHash returns the hash of file if 'stat' reports a durable copy.
+// getDurableHash returns the hash of file if 'stat' reports a durable copy, and history.UnverifiedCopy for an
+// unverified one, which neither a protect nor an unprotect may leave.
 func (c *campaign) getDurableHash(ctx context.Context, site, file string) (string, error) {
 	output, err := c.runCommand(ctx, c.federation.GetUserProfile(site), "stat", file)
 	if err != nil {
@@ -81,6 +82,9 @@ func (c *campaign) getDurableHash(ctx context.Context, site, file string) (strin
 	}
 	if err := json.Unmarshal(output, &entry); err != nil || !entry.Durable && !entry.Unverified {
 		return "", err
+	}
+	if entry.Unverified {
+		return history.UnverifiedCopy, nil
 	}
 	return entry.Hash, nil
 }

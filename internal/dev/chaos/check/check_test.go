@@ -59,6 +59,7 @@ func TestCheckersSeparateLegalFromIllegalHistories(t *testing.T) {
 	listOld, listNew, localListOld := newCollectionEvent(history.List, "old"), newCollectionEvent(history.List, "new"), newCollectionEvent(history.LocalList, "old")
 	protect, release, restore := newCollectionEvent(history.Protect, "old"), newCollectionEvent(history.Release, "old"), newCollectionEvent(history.Restore, "old")
 	copyPresent, copyAbsent := newCollectionEvent(history.ListCopies, "old"), newCollectionEvent(history.ListCopies, "")
+	copyUnverified := newCollectionEvent(history.ListCopies, history.UnverifiedCopy)
 	emptyProjectFetch, emptyCollectionFetch := history.Event{Kind: history.Fetch, Name: "study"}, history.Event{Kind: history.Fetch, Name: "data"}
 	lookupOld := newCollectionEvent(history.Lookup, "old")
 	changedRead := withOutcome(newCollectionEvent(history.Read, "old"), history.Corrupt)
@@ -139,6 +140,7 @@ func TestCheckersSeparateLegalFromIllegalHistories(t *testing.T) {
 		"lost item":                   {checkProjectItems, events{grant, addOld, revoke, refusal}, events{grant, addOld, refusal}},
 		"incomplete project fetch":    {checkProjectItems, events{addOld, withOutcome(emptyProjectFetch, history.Corrupt)}, events{addOld, emptyProjectFetch}},
 		"incomplete collection fetch": {checkPublisherOrder, events{editOld, emptyCollectionFetch}, events{editOld, publishOld, emptyCollectionFetch}},
+		"unverified copy":             {checkDurableCopies, events{withOutcome(protect, history.Unavailable), copyUnverified, protect, copyPresent}, events{protect, copyUnverified}},
 		"lost copy":                   {checkDurableCopies, events{protect, copyPresent, release, copyAbsent}, events{protect, copyPresent, copyAbsent}},
 		"index goes back":             {checkPublisherOrder, events{editOld, editNew, listOld, listNew}, events{editOld, editNew, listNew, listOld}},
 		"lost change":                 {checkPublisherOrder, events{editOld, publishOld, editNew, listOld}, events{editOld, editNew, publishNew, listOld}},

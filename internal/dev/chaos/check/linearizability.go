@@ -158,6 +158,32 @@ func checkDurableCopies(events []history.Event) []Violation {
 			}
 		}
 	}
+	return append(registers.checkLinearizability(unordered), checkUnverifiedCopies(events)...)
+}
+
+// checkUnverifiedCopies requires a cause for each unverified copy: a protect that overlaps the listing, or an
+// unacknowledged one, whose effect lasts until the next acknowledged protect.
+func checkUnverifiedCopies(events []history.Event) []Violation {
+	registers := registerSet{}
+	for event := range selectEvents(events, history.Protect) {
+		value := history.UnverifiedCopy
+		if event.Outcome == history.OK {
+			value = savedValue
+		}
+		for path := range event.Files {
+			registers.addWrite(event.Name+":"+path, value, event)
+		}
+	}
+	for event := range selectEvents(events, history.ListCopies) {
+		for path, hash := range event.Files {
+			key := event.Name + ":" + path
+			if hash == history.UnverifiedCopy && !slices.ContainsFunc(registers[key], func(other registerOperation) bool {
+				return other.operationType != readOperation && other.event.Start <= event.End && event.Start <= other.event.End
+			}) {
+				registers.addRead(key, hash, event)
+			}
+		}
+	}
 	return registers.checkLinearizability(unordered)
 }
 

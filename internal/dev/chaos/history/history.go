@@ -35,7 +35,7 @@ const (
 	Fetch         Kind = "fetch"          // User fetched Name to a directory, which then held Files
 	Protect       Kind = "protect"        // Files of collection Name were protected
 	Release       Kind = "release"        // their durable copies were released
-	ListCopies    Kind = "list-copies"    // a linearizable listing gave Files; a file without a copy has an empty hash
+	ListCopies    Kind = "list-copies"    // a linearizable listing gave Files; a file without a copy has an empty hash; see UnverifiedCopy
 	AwaitGrant    Kind = "await-grant"    // from the acknowledgement of a grant until User saw it
 	Restore       Kind = "restore"        // the version Hash was read after the promised failure
 	AwaitRecovery Kind = "await-recovery" // from the end of the faults until the condition Detail held
@@ -285,3 +285,6 @@ func Load(path string) ([]Event, error) {
 	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.Start, b.Start) })
 	return events, nil
 }
+
+// UnverifiedCopy replaces the hash of a file whose copy is unverified, in a ListCopies or an Observe event.
+const UnverifiedCopy = "unverified"
