@@ -30,7 +30,12 @@ func TestUsersAndAgentsNeedOnlyPort443(t *testing.T) {
 		log, err := os.Create(filepath.Join(directory, "log"))
 		require.NoError(t, err)
 		federation.Backend.StartProcess("https", campus, []string{"serve", "gateway", "--config", configPath}, log)
-		defer federation.Backend.KillProcess("https")
+		defer func() {
+			// The gateway writes its state until it has ended, and its directory is removed next.
+			for federation.Backend.KillProcess("https"); federation.Backend.IsRunning("https"); {
+				time.Sleep(10 * time.Millisecond)
+			}
+		}()
 		time.Sleep(5 * time.Second)
 		federation.RunAsUser(t, campus, "ls") // The profiles learn of the new gateway.
 		federation.RunAsAdmin(t, campus, "status")
