@@ -50,5 +50,4 @@ func (Mount) IsLocal() bool                           { return false }
 
 func (*Directory) AcquireLease(File) (func() bool, bool) { return nil, false }
 func (*Directory) WriteBack(File) error                  { return errUnsupported }
-func (File) MayHaveWriteLock(int64, int64) bool          { return true }
 func (*Directory) LeaseMissesMappings() bool             { return false }

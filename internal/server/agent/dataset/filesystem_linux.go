@@ -116,9 +116,3 @@ func (d *Directory) AcquireLease(f File) (release func() (wasHeld bool), isBusy 
 		return err == nil
 	}, false
 }
-
-// MayHaveWriteLock returns false if no process has a record lock for writing on any of the size bytes of f at offset.
-func (f File) MayHaveWriteLock(offset, size int64) bool {
-	lock := unix.Flock_t{Type: unix.F_RDLCK, Start: offset, Len: size}
-	return unix.FcntlFlock(uintptr(f), unix.F_OFD_GETLK, &lock) != nil || lock.Type != unix.F_UNLCK
-}

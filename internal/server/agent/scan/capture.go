@@ -109,7 +109,7 @@ func CanCapture(stat dataset.Stat) bool {
 func (e *examiner) captureFile(
 	ctx context.Context, path string, descriptor dataset.File, options content.HashOptions,
 ) (*statcache.Record, error) {
-	stat, data, err := e.readUnderLease(ctx, path, descriptor)
+	stat, data, err := e.readUnderLease(ctx, descriptor)
 	isUnstable := data == nil && err == nil && e.Captures.unleasedPaths[path]
 	if isUnstable {
 		stat, data, err = e.readWithoutLease(ctx, descriptor)
@@ -135,16 +135,11 @@ func (e *examiner) captureFile(
 	return record, nil
 }
 
-// readUnderLease returns nil data if it gets no lease, or if the file is too large. An idle database needs no lease.
-func (e *examiner) readUnderLease(ctx context.Context, path string, descriptor dataset.File) (stat dataset.Stat, data []byte, err error) {
+// readUnderLease returns nil data if it gets no lease, or if the file is too large.
+func (e *examiner) readUnderLease(ctx context.Context, descriptor dataset.File) (stat dataset.Stat, data []byte, err error) {
 	deadline := time.Now().Add(leaseTimeout)
 	for range timing.Repeat(ctx, leasePollInterval, timing.FixedDelay, timing.Immediately) {
 		release, isBusy := e.directory.AcquireLease(descriptor)
-		if isBusy && e.isIdleDatabase(path) {
-			if stat, data, err = e.readIdleDatabase(ctx, path, descriptor); data != nil || err != nil || !CanCapture(stat) {
-				return stat, data, err
-			}
-		}
 		if release == nil && isBusy && time.Now().Before(deadline) {
 			continue
 		} else if release == nil {

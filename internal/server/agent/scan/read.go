@@ -3,7 +3,6 @@ package scan
 import (
 	"context"
 	"errors"
-	"strings"
 	"sync"
 	"time"
 
@@ -193,15 +192,13 @@ func (e *examiner) readRecord(ctx context.Context, pending pendingPath, attempt 
 		if e.Captures != nil && e.Mode == ModeIndex && !record.IsTrusted {
 			state, err := e.waitForWriter(ctx, pending, descriptor, call)
 			var captured *statcache.Record
-			if err == nil && (state == writerClosed || state == writerIdle) {
+			if err == nil && state == writerClosed {
 				captured, err = e.captureFile(ctx, pending.path, descriptor, e.getHashOptions(ctx, pending.path, call))
 			}
 			if captured != nil || err != nil {
 				return captured, err
 			}
-			// A transaction that extends a database also overwrites it, and a write-ahead log is valid at any length.
-			file.allowsGrowth = (allowsGrowth || state == writerOpen) && state != writerIdle ||
-				state == writerIdle && strings.HasSuffix(name, "-wal")
+			file.allowsGrowth = allowsGrowth || state == writerOpen
 		}
 		record.Hash, err = file.hashContent(ctx, e.getHashOptions(ctx, pending.path, call))
 	}

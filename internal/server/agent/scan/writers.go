@@ -14,7 +14,7 @@ import (
 
 // Equal attributes before and after a read do not show that a writer has finished: it may pause between two writes. The scan of
 // a protect therefore reads a file only once no writer has it open, or once it has been unchanged for a quiet period, or if it
-// only grows, or if it is a database between two transactions.
+// only grows.
 
 const (
 	// openQuietPeriod applies to a file that is open for writing, and unleasedQuietPeriod where no lease can tell.
@@ -31,8 +31,6 @@ const (
 	// writerClosed means that a writer has closed the file during the wait, and writerOpen that it has not.
 	writerClosed
 	writerOpen
-	// writerIdle means that the file is open, and isIdleDatabase was true.
-	writerIdle
 )
 
 // maxWritebackTimeCount bounds writebackTimes to about 1 MiB.
@@ -105,8 +103,6 @@ func (e *examiner) waitForWriter(
 			return min(state, writerClosed), nil
 		case !isBusy:
 			return writerAbsent, timing.Sleep(ctx, unleasedQuietPeriod-time.Since(changeTime))
-		case e.isIdleDatabase(pending.path):
-			return writerIdle, nil
 		case state == writerAbsent:
 			state = writerOpen
 			var err error

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fedstore/fedstore/internal/base/timing"
-	"github.com/fedstore/fedstore/internal/format/content"
 )
 
 func newProtectJob() Job { return Job{Captures: NewCaptures(nil, nil)} }
@@ -131,42 +130,16 @@ func TestIdleOpenFilesShareOneQuietPeriod(t *testing.T) {
 	}
 }
 
-func TestOpenDatabaseIsStableOnlyBetweenTransactions(t *testing.T) {
+// The absence of a database's locks does not show that its writer is between two transactions.
+func TestOpenDatabaseThatKeepsChangingIsUnstable(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		lockedPath string
-		lockOffset int64
-		journal    string
-		isStable   bool
-	}{
-		"idle":           {isStable: true},
-		"zeroed journal": {journal: "\x00", isStable: true},
-		"hot journal":    {journal: "\xd9"},
-		"transaction":    {lockedPath: "db", lockOffset: sqliteLockOffset + 1},
-		"checkpoint":     {lockedPath: "db-shm", lockOffset: sqliteWALLockOffset + 1},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := newFixture(t, "db", "db-shm")
-			require.NoError(t, os.WriteFile(f.getPath("db-journal"), []byte(test.journal), 0o644))
-			database, err := os.OpenFile(f.getPath("db"), os.O_RDWR, 0)
-			require.NoError(t, err)
-			defer database.Close()
-			if test.lockedPath != "" {
-				locked, err := os.OpenFile(f.getPath(test.lockedPath), os.O_RDWR, 0)
-				require.NoError(t, err)
-				defer locked.Close()
-				lock := unix.Flock_t{Type: unix.F_WRLCK, Start: test.lockOffset, Len: 1}
-				require.NoError(t, unix.FcntlFlock(locked.Fd(), unix.F_OFD_SETLK, &lock))
-			}
-			writeHeader := func() { _, _ = database.WriteAt([]byte(sqliteMagic), 0) }
-			writeHeader()
-			defer timing.RepeatInBackground(time.Second, writeHeader)()
-			job := newProtectJob()
-			require.NoError(t, f.runScan(job, "db"))
-			_, isCaptured := job.Captures.FindContent(content.Sum([]byte(sqliteMagic)))
-			require.Equal(t, test.isStable, isCaptured)
-			require.Equal(t, test.isStable, len(f.unstable) == 0)
-		})
-	}
+	f := newFixture(t, "db")
+	database, err := os.OpenFile(f.getPath("db"), os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer database.Close()
+	writeHeader := func() { _, _ = database.WriteAt([]byte("SQLite format 3\x00"), 0) }
+	writeHeader()
+	defer timing.RepeatInBackground(time.Second, writeHeader)()
+	require.NoError(t, f.runScan(newProtectJob(), "db"))
+	require.NotEmpty(t, f.unstable)
 }
