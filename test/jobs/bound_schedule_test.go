@@ -41,6 +41,7 @@ func TestNewIntervalUndoesNoUnprotect(t *testing.T) {
 	runFixture(t, newSmallFiles(), func(f *fixture) {
 		f.startJob("data:", "--every", "1h")
 		f.runCommand(0, "unprotect", "data:raw")
+		f.runCommand(0, "protect", "data:", "--every", "2h")
 		f.startJob("data:", "--every", interval.String(), "--detach")
 		waitForRun()
 		f.runCommand(3, "cat", "data:raw/a", "--at", "+1h")

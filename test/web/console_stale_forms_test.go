@@ -114,6 +114,17 @@ func TestFormsKeepWhatTheyDoNotSet(t *testing.T) {
 	})
 }
 
+func TestSaveFormDropsAProjectThatCannotBeUpdated(t *testing.T) {
+	runStaleFormTest(t, func(f *staleFormFixture) {
+		f.runCommand("protect", "data:", "--every", "1h", "--limit-mbit", "80", "--update-project", "study")
+		f.runCommand("project", "freeze", "study")
+		f.getForm("/versions/data", "Save").submitFields(http.StatusOK, "interval", "24h")
+		schedule := f.owner.openPage(f.t, http.StatusOK, "/versions/data").getText("schedule")
+		require.Contains(f.t, schedule, "every 24h, at up to 9.5 MiB/s")
+		require.NotContains(f.t, schedule, "study")
+	})
+}
+
 func TestSelectionFormRefusesAFileThatArrivesWithAnOldMtime(t *testing.T) {
 	runStaleFormTest(t, func(f *staleFormFixture) {
 		f.writeFile("moved")

@@ -167,7 +167,10 @@ func getAdditionKeys(call Call, request *pb.ProjectRequest) Keys {
 	}
 	// A prepared command stages its items when it runs, so no later addition outdates that stage.
 	if call.IsPrepared {
-		keys.Checked = slices.Concat(keys.Checked, getProjectSubtrees(request).listCheckedKeys("add"), hashObject("grantees", request.Project))
+		// Every update marks the root key against removals. Its "update" keys tell whether it overlaps this addition.
+		rootKey := hashObject("add", request.Project)[0]
+		additionKeys := slices.DeleteFunc(getProjectSubtrees(request).listCheckedKeys("add"), func(key uint64) bool { return key == rootKey })
+		keys.Checked = slices.Concat(keys.Checked, additionKeys, hashObject("grantees", request.Project))
 	}
 	return keys
 }

@@ -131,3 +131,15 @@ func TestEveryPairOfCommandsOnANameIsFencedOrHasAReason(t *testing.T) {
 		}
 	}
 }
+
+func TestPreparedAdditionIsFencedOnlyByChangesOfItsPaths(t *testing.T) {
+	newRequest := func(path string) *pb.ProjectRequest {
+		return &pb.ProjectRequest{Project: "study", Paths: []*pb.ProjectPath{{Collection: "survey", Path: []byte(path)}}}
+	}
+	prepared := getAdditionKeys(Call{IsPrepared: true}, newRequest("docs"))
+	for path, expected := range map[string]bool{"runs": false, "docs": true, "docs/a": true, "": true} {
+		call := Call{UpdatedPaths: getProjectSubtrees(newRequest(path)).paths}
+		assert.Equal(t, expected, isFenced(prepared, getItemUpdateKeys(call, &pb.ProjectRequest{Project: "study"})), "update of %q", path)
+		assert.Equal(t, expected, isFenced(prepared, getAdditionKeys(Call{}, newRequest(path))), "addition of %q", path)
+	}
+}

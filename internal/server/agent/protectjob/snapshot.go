@@ -175,7 +175,8 @@ func (w *snapshotWriter) planStage(
 	var offlinePath atomic.Pointer[[]byte]
 	checkProgress := func(progress *pb.StageScanProgress) {
 		for _, path := range progress.ExcludedPaths {
-			w.reportLeftOutPath(path)
+			// The first run of a schedule that has replaced another finds earlier exclusions too.
+			w.reportLeftOutPath(path, w.attempt.IsScheduled)
 		}
 		if progress.OfflinePath != nil {
 			offlinePath.Store(&progress.OfflinePath)
@@ -222,15 +223,15 @@ func (w *snapshotWriter) reportReleasedPaths(stage *pb.OpenStageResponse) {
 			if names.IsWithin(w.target.Path, path) {
 				path = w.target.Path
 			}
-			w.reportLeftOutPath(path)
+			w.reportLeftOutPath(path, w.attempt.IsRepetition)
 		}
 	}
 }
 
-// reportLeftOutPath takes a released path. That is no failure of a schedule's later run, which is not meant to save it.
-func (w *snapshotWriter) reportLeftOutPath(path []byte) {
+// reportLeftOutPath takes a released path. That is no failure if isExpected, which states that the run is not meant to save it.
+func (w *snapshotWriter) reportLeftOutPath(path []byte, isExpected bool) {
 	switch {
-	case w.attempt.IsRepetition:
+	case isExpected:
 		w.reporter.sendOmission(string(path), errors.New("left out, because unprotect released it; protect it, or undo that, to save it again"))
 	case !w.reporter.hasFailed(path):
 		w.reporter.addFailure(string(path), errcode.New(errcode.Conflict,

@@ -115,7 +115,13 @@ func startJob(ctx context.Context, e *exchange) (string, error) {
 		}
 	}
 	options.Interval = interval
-	if err = e.viewer.VerifyOrigins(ctx, name, name); err == nil {
+	if err = e.viewer.VerifyOrigins(ctx, name, name); err != nil {
+		return "", err
+	}
+	_, err = e.viewer.StartJob(ctx, client.Target{Name: name}, options)
+	// The form has no field for a project that is frozen, deleted or no longer managed by the viewer.
+	if code := errcode.Get(err); options.UpdatedProject != "" && (code == errcode.Denied || code == errcode.NotFound) {
+		options.UpdatedProject = ""
 		_, err = e.viewer.StartJob(ctx, client.Target{Name: name}, options)
 	}
 	return jobsPath, err

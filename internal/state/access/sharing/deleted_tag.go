@@ -5,6 +5,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 )
@@ -69,12 +70,47 @@ func (m *mutation) checkNoWithdrawalIsUndone(project *pb.Project, name string) e
 			return nil
 		}
 		lifetime := View{ProjectID: project.Id, ItemVersion: tagID, TagID: tagID, HoldVersion: record.ProjectVersion}
-		return lifetime.scanWithdrawals(m.tx, func(atVersion uint64, withdrawal *pb.ProjectWithdrawal) error {
-			if withdrawal.TagId == 0 && atVersion > project.ItemVersion {
-				return nil // It applies to the new tag too.
-			}
-			return errcode.New(errcode.Conflict, "files were withdrawn from the deleted tag %q of project %q in version %d, "+
-				"and nothing returns them to it: choose another name", name, project.Name, atVersion)
-		})
+		isUndone, err := m.mayUndoWithdrawal(project, lifetime)
+		if err != nil || !isUndone {
+			return err
+		}
+		return errcode.New(errcode.Conflict, "files were withdrawn from the deleted tag %q of project %q, "+
+			"and nothing returns them to it: choose another name", name, project.Name)
 	})
+}
+
+// mayUndoWithdrawal reports whether the current version of project may have a path that was withdrawn from lifetime. A
+// removal from the project writes a withdrawal even if no tag has its paths, so that counts only if they were added again.
+func (m *mutation) mayUndoWithdrawal(project *pb.Project, lifetime View) (isUndone bool, _ error) {
+	isWithdrawalVersion := map[uint64]bool{}
+	err := lifetime.scanWithdrawals(m.tx, func(atVersion uint64, withdrawal *pb.ProjectWithdrawal) error {
+		// Without a tag ID, it has removed the items too, or follows the freeze and applies to the new tag.
+		isUndone, isWithdrawalVersion[atVersion] = isUndone || withdrawal.TagId != 0, true
+		return nil
+	})
+	if err != nil || isUndone || len(isWithdrawalVersion) == 0 {
+		return isUndone, err
+	}
+	var withdrawn pathSet
+	isReadded := map[string]bool{}
+	err = scanItemChanges(m.tx, project.Id, lifetime.ItemVersion+1, LatestVersion, func(atVersion uint64, change *pb.ProjectItemChange) error {
+		isUndone = isUndone || isLegacyStage(change) && !withdrawn.isEmpty()
+		for _, scope := range change.Scopes {
+			if withdrawn.hasOverlap(scope) {
+				isReadded[string(scope)] = true
+			}
+		}
+		for _, removal := range change.Removals {
+			collection, err := GetCollection(m.tx, removal.CollectionId)
+			if err != nil {
+				return err
+			}
+			path := names.JoinProjectPath(collection.Name, removal.Path)
+			if delete(isReadded, string(path)); isWithdrawalVersion[atVersion] {
+				withdrawn.addPath(path)
+			}
+		}
+		return nil
+	})
+	return isUndone || len(isReadded) > 0, err
 }

@@ -48,10 +48,32 @@ func TestRecreatedTagUndoesNoWithdrawal(t *testing.T) {
 		removal := newRemoval("data", "a")
 		removal.GetRemoveItems().Tag = withdrawnTag
 		f.requireCode(errcode.OK, owner, "study", removal)
+		if withdrawnTag == "" { // Without the file, the manifest hash differs.
+			f.addItem("data/a")
+		}
 		f.requireCode(errcode.OK, owner, "study", &pb.SharingCommand{Command: &pb.SharingCommand_DeleteTag{DeleteTag: "v1"}})
 		f.requireCode(expected, owner, "study", f.newTagCommand("v1"))
 		f.requireCode(errcode.OK, owner, "study", f.newTagCommand("v3"))
 	}
+}
+
+func (f *fixture) addItem(path string) {
+	command := newStage(f.entry.Index, f.collection.Id)
+	stage := command.GetPublishStage()
+	stage.Paths, stage.Mirroring = [][]byte{[]byte(path)}, &pb.StageMirroring{BaseItemVersion: f.project.ItemVersion}
+	command.ReadVersion = f.project.Version
+	require.False(f.t, f.requireCode(errcode.OK, owner, "study", command).IsStageOutdated)
+}
+
+func TestDeletedTagReturnsAfterTheRemovalOfALaterFile(t *testing.T) {
+	f := newVersion5Fixture(t)
+	f.requireCode(errcode.OK, owner, "study", f.newTagCommand("v1"))
+	for _, path := range []string{"draft", "notes", "draft"} {
+		f.addItem("data/" + path)
+		f.requireCode(errcode.OK, owner, "study", newRemoval("data", path))
+	}
+	f.requireCode(errcode.OK, owner, "study", &pb.SharingCommand{Command: &pb.SharingCommand_DeleteTag{DeleteTag: "v1"}})
+	f.requireCode(errcode.OK, owner, "study", f.newTagCommand("v1"))
 }
 
 // scanCounter counts the range reads of a transaction.
