@@ -202,8 +202,13 @@ func findUpdatingSchedule(ctx context.Context, replica *consensus.Node, request 
 
 // requireProjectRole ends only the updates of job, so that its collection is still saved. They never resume.
 func requireProjectRole(access kv.Reader, job *pb.Job) error {
+	// The job of an earlier release has no AccessIndex, and precedes the upgrade.
+	upgradeIndex, err := membership.GetVersion5LogIndex(access)
+	if err != nil {
+		return err
+	}
 	granted, err := sharing.GetAccess(access, jobstate.GetCreator(job), job.Options.UpdatedProject)
-	if err == nil && !granted.HasManagedProjectSince(job.AccessIndex) {
+	if err == nil && !granted.HasManagedProjectSince(cmp.Or(job.AccessIndex, upgradeIndex)) {
 		return errcode.New(errcode.Denied, "job %d no longer updates project %q, because that was deleted or %s lost the role of its manager: "+
 			"start the schedule again", job.Id, job.Options.UpdatedProject, granted.User)
 	}

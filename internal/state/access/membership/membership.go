@@ -22,6 +22,7 @@ const (
 	registryKey       = "md" // SiteRegistry
 	publisherCountKey = "mn" // last publisher ID, 8 bytes
 	version3IndexKey  = "m3" // see GetVersion3Index, 8 bytes
+	version5IndexKey  = "m5" // see GetVersion5LogIndex, 8 bytes
 	admissionPrefix   = "ma" // + site: SiteAdmission
 	approvalPrefix    = "mr" // + site@kind/approver: SiteApproval
 	userPrefix        = "mu" // + site@name: User

@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"errors"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -19,7 +21,7 @@ func Activate(tx kv.Writer, entry kv.LogEntry, command *pb.ActivateVersionComman
 	if expected := command.GetExpectedRegistryVersion(); expected != registry.Version {
 		return errcode.New(errcode.Conflict, "the site registry has version %d, expected %d", registry.Version, expected)
 	}
-	if err := saveVersion3Index(tx, registry); err != nil {
+	if err := errors.Join(saveVersion3Index(tx, registry), saveVersion5LogIndex(tx, entry, registry)); err != nil {
 		return err
 	}
 	_, err = (&transaction{Writer: tx, entry: entry, registry: registry}).saveRegistry()
