@@ -13,20 +13,18 @@ older than the scan. An open file was accepted only after 5 s without a change.
 scan, so they wait for no new log. A deleted entry is not found again, and only one that vanishes from all of them fails. A directory
 that no lookup has found counts as older only when it is listed again.
 
-An SQLite database and its `-wal`, `-shm` and `-journal` files are captured at once if SQLite's record locks and journal show no
-transaction. The agent only tests the locks, so it blocks no writer.
+**A failed attempt.** SQLite's files were captured at once if its record locks and journal showed no transaction. The next test found two wrong results with
+exit code 0. A checkpoint between the captures of a database and its log gave a corrupt pair (`wal_database_is_saved_corrupt_as_complete`), and a
+program that overwrote a database without locks counted as idle (`half_copied_database_is_saved_as_stable`). That was worse than exit code 5, and is undone.
 
-**Other databases still fail.** A program that commits every 3 s without a known protocol makes the same system calls as one that pauses
+**Busy databases still fail.** A program that commits every 3 s makes the same system calls as one that pauses
 for 3 s between two halves, so its file is unstable. Three signs were considered and rejected without a measurement:
 
 - Short bursts of writes. The half-written file has them too.
 - Clean pages, since a commit ends with `fsync`. The kernel's writeback, an earlier scan and `O_SYNC` also clean a half-written file.
 - The absence of any lock. Most writers never take one, so it proves something only for a format that requires locks.
 
-**Cost.** Up to three more comparisons after a moved entry has vanished. One read of 16 bytes for each poll of an open file.
-
-**Not covered.** SQLite with neither record locks nor a journal on disk is taken to be idle. A database and its log are captured one after
-the other, like any two files.
+**Cost.** Up to three more comparisons after a moved entry has vanished.
 
 **Tests.** `TestMovedPathThatIsDeletedInTheLastRoundIsNoFailure`, `TestDirectoryThatVanishesBeforeItsLookupIsOlderOnlyIfItIsListedAgain`,
-`TestOpenDatabaseIsStableOnlyBetweenTransactions`. Script: `busy_directory_fails_protect.py`.
+`TestOpenDatabaseThatKeepsChangingIsUnstable`. Script: `busy_directory_fails_protect.py`.

@@ -70,13 +70,14 @@ func (p *probedFile) isOriginal(isNewMount bool) bool {
 }
 
 // markIfCopied calls markAsCopy if, among the first recorded files beneath path, a device has copies and no original, or if
-// there is neither and isRestoreStarting. A file whose record is from the index counts as a copy only on a mount that is
+// all of them have neither and isRestoreStarting. A file whose record is from the index counts as a copy only on a mount that is
 // new to the cache.
 func (s *scanner) markIfCopied(path string, isNewMount bool) error {
 	hasOriginal, fileCount := map[uint64]bool{}, 0 // By device.
 	var lastCtimeNanos int64
 	// Another mount says nothing about this one, and may hang.
 	isSkipped := func(filePath string) bool { return s.isBeneathOtherMount(filePath, path) }
+	isRestoreStarting := sync.OnceValue(func() bool { return s.isRestoreStarting(path, time.Unix(0, lastCtimeNanos)) })
 	err := s.probeFiles(path, isSkipped, func(probed probedFile) bool {
 		isOriginal := probed.isOriginal(isNewMount)
 		if isOriginal || probed.seemsUnchanged() && (isNewMount || probed.IsExamined()) {
@@ -84,10 +85,11 @@ func (s *scanner) markIfCopied(path string, isNewMount bool) error {
 		}
 		fileCount, lastCtimeNanos = fileCount+1, max(lastCtimeNanos, probed.CtimeNanos)
 		// A cache that has examined the file also has the mount points, so no other device follows.
-		return (!isOriginal || !probed.IsExamined()) && (fileCount < maxProbedFileCount || isNewMount && len(hasOriginal) == 0)
+		return (!isOriginal || !probed.IsExamined()) &&
+			(fileCount < maxProbedFileCount || len(hasOriginal) == 0 && (isNewMount || isRestoreStarting()))
 	})
 	if err == nil && (slices.Contains(slices.Collect(maps.Values(hasOriginal)), false) ||
-		fileCount > 0 && len(hasOriginal) == 0 && s.isRestoreStarting(path, time.Unix(0, lastCtimeNanos))) {
+		fileCount > 0 && len(hasOriginal) == 0 && isRestoreStarting()) {
 		return s.markAsCopy(path)
 	}
 	return err

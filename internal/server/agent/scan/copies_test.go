@@ -3,6 +3,7 @@
 package scan
 
 import (
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -124,4 +125,19 @@ func TestDrainedOrRegeneratedDirectoryNeedsNoConfirmation(t *testing.T) {
 	f.requireExactScan(Job{})
 	require.NoError(t, os.Remove(f.getPath("output/first")))
 	f.requireExactScan(Job{})
+}
+
+func TestPartialFileAmongOriginalsWithholdsNoDeletion(t *testing.T) {
+	paths := []string{"kept", "deleted/kept"}
+	for i := range maxProbedFileCount + 1 {
+		paths = append(paths, fmt.Sprint("deleted/", i))
+	}
+	f := newFixture(t, paths...)
+	for _, path := range paths[2:] {
+		require.NoError(t, os.Remove(f.getPath(path)))
+	}
+	f.writeFile(".fedstore-0123456789abcdef-0123456789abcdef.partial", 1, 10)
+	require.NoError(t, f.runScan(Job{}))
+	require.Empty(t, f.failures)
+	require.Equal(t, 2, len(f.index))
 }
