@@ -17,7 +17,7 @@ PYTHON_ENVIRONMENT = $(CURDIR)/bin/.python
 export FEDSTORE_TEST_PYTHON ?= $(wildcard $(PYTHON_ENVIRONMENT)/bin/python)
 export PATH := $(PATH):$(PYTHON_ENVIRONMENT)/bin
 
-.PHONY: build chaos chaos-extended chaos-load chaos-rebalancing chaos-scenarios chaos-upgrade dist generate help model planted power-loss python race skew test test-short undone-fixes verify
+.PHONY: build chaos chaos-extended chaos-load chaos-rebalancing chaos-scenarios chaos-upgrade dist generate help known-issues model planted power-loss python race skew test test-short undone-fixes verify
 
 build: ## Build bin/fedstore
 	CGO_ENABLED=0 go build -o bin/fedstore ./cmd/fedstore
@@ -60,7 +60,9 @@ verify: ## Check formatting, lint, the module files and the other platforms' bui
 	shellcheck $(SCRIPTS)
 	mypy --strict --cache-dir=/dev/null bench/generate.py bench/many_files.py
 	cd test/powerloss && mypy --strict --cache-dir=/dev/null *.py
-	pyflakes3 bench/generate.py bench/many_files.py test/powerloss
+	MYPYPATH=test/knownissues/harness:test/powerloss mypy --strict --allow-any-generics --no-warn-return-any --ignore-missing-imports \
+		--cache-dir=/dev/null test/knownissues/run.py test/knownissues/*/*.py
+	pyflakes3 bench/generate.py bench/many_files.py test/powerloss test/knownissues
 	GOOS=darwin go build ./...
 	GOOS=windows go build ./...
 
@@ -107,6 +109,9 @@ chaos-scenarios: ## Run the fault campaign's scenarios: opposite commands on sta
 
 model: ## Run the whole-system test of docs/testing/model-test.md, such as: make model SEEDS=100-199
 	FEDSTORE_MODEL_SEEDS=$(SEEDS) go test -count=1 -timeout 0 -run 'Test(Seeded|Focused|Unattended)Plans' ./test/system
+
+known-issues: ## Run the scripts of docs/known-issues.md, which are expected to fail, or those named in BUGS
+	test/knownissues/run.py $(BUGS)
 
 undone-fixes: ## Show which bugs of test/system/undone the whole-system test finds, or those named in BUGS
 	test/system/undone/run $(BUGS)

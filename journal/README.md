@@ -7,7 +7,7 @@ Why fedstore is built as it is, with the attempts that failed. An entry describe
 
 Each file has the trigger, the cause and the fix of one bug, and is named after its symptom. The Python scripts that
 entries name were in `test/reproductions`, and are at commit 581b360 or f5334cdc. Each had passed on version 4, and its entry
-names a Go test.
+names a Go test. The scripts of open bugs are in `test/knownissues`; those of later fixes were not kept.
 
 | Area | Subject |
 |---|---|
@@ -17,6 +17,7 @@ names a Go test.
 | [copy-lifetime](bugs/copy-lifetime) | Pins, holds, releases, prunes and compaction |
 | [fetch](bugs/fetch) | Output directories, filters and resumption |
 | [links](bugs/links) | Symbolic links in projects, snapshots and regions |
+| [listings](bugs/listings) | Listings that ended early, and mirrors that deleted files |
 | [metadata-disks](bugs/metadata-disks) | Mirrored logs, key shares and secrets on disks |
 | [projects-and-snapshots](bugs/projects-and-snapshots) | What a protect saves and checks |
 | [regions](bugs/regions) | Region rules and narrowing |
@@ -33,6 +34,7 @@ names a Go test.
 ## Decisions
 
 - [A console that acts](decisions/console-that-acts.md)
+- [A listing's end proves an absence only after a whole scan](decisions/pending-scans.md)
 - [A mirror owns what it wrote](decisions/fetch-mirror.md)
 - [A model test of the whole system](decisions/whole-system-model.md)
 - [A prune keeps the versions that projects pin](decisions/prune-keeps-pinned-versions.md)
@@ -43,6 +45,7 @@ names a Go test.
 - [A salt in the label of a blob](decisions/label-salt.md)
 - [An audit log that knows what it has lost](decisions/audit-losses.md)
 - [An index that exceeds the memory](decisions/index-beyond-memory.md)
+- [An unreleased restore deletes nothing of an earlier history](decisions/unreleased-restore.md)
 - [Archived files](decisions/archive.md)
 - [Background CPU time, and the round trips of a small job](decisions/background-cpu.md)
 - [Backups that cost what has changed](decisions/incremental-backups.md)
@@ -87,6 +90,7 @@ names a Go test.
 - [Mirroring a project's directories](decisions/project-mirroring.md)
 - [One S3 key sees one version](decisions/s3-one-version-per-key.md)
 - [One backoff, one periodic loop, one bounded cache](decisions/plumbing.md)
+- [One function decides whether a copy protects its file](decisions/copy-state.md)
 - [One package for mirrored logs](decisions/mirrored-logs.md)
 - [One record of peer health](decisions/peer-health.md)
 - [Ordered reads: `cat`, `WriteRange` and S3 GET](decisions/ordered-reads.md)
@@ -123,6 +127,7 @@ names a Go test.
 - [Staged project items, and lookups that never wait for a shard](decisions/projects-and-lookups.md)
 - [Tags, withdrawals and holds](decisions/tags-and-holds.md)
 - [Testing a release against its predecessor's state and log](decisions/format-tests.md)
+- [Tests limit the work of one log entry](decisions/work-limit-of-an-entry.md)
 - [Tests of upgrades and divergence](decisions/upgrade-tests.md)
 - [The CPU time of `protect`](decisions/protect-cpu.md)
 - [The CPU time of lookups, and a restart at 50 million entries](decisions/index-cpu.md)
