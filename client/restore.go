@@ -40,6 +40,8 @@ type SuspendedName struct {
 	Shares              []SharedFiles
 	// AgentError is set if the agent has not applied its record of exclusions and regions, so that some may be missing.
 	AgentError error
+	// AwaitsScan marks a confirmed collection whose grantees wait for its agent's scan. Only Name is then set.
+	AwaitsScan bool
 }
 
 // PathRegion restricts the copies of a file or subtree to a region.
@@ -100,6 +102,8 @@ type restoreReview struct {
 	collections map[string]*pb.SuspendedCollection
 	// agentErrors has, by address, the agents that have not answered, so that each costs one timeout.
 	agentErrors map[string]error
+	// unscannedNames are the selected collections of the last status whose grantees wait for a scan.
+	unscannedNames []string
 }
 
 func (c *Client) newRestoreReview(options RestoreOptions) *restoreReview {
@@ -109,9 +113,14 @@ func (c *Client) newRestoreReview(options RestoreOptions) *restoreReview {
 	}
 }
 
-// ListSuspendedNames returns what ConfirmRestore would confirm with the same arguments.
+// ListSuspendedNames returns what ConfirmRestore would confirm or wait for with the same arguments.
 func (c *Client) ListSuspendedNames(ctx context.Context, selected []string, options RestoreOptions) ([]SuspendedName, error) {
-	return c.newRestoreReview(options).describeNames(ctx, selected, false)
+	r := c.newRestoreReview(options)
+	list, err := r.describeNames(ctx, selected, false)
+	for _, name := range r.unscannedNames {
+		list = append(list, SuspendedName{Name: name, AwaitsScan: true})
+	}
+	return list, err
 }
 
 // ConfirmRestore ends the suspension of the selected collections and projects of the user, or of all if selected is
@@ -126,7 +135,7 @@ func (c *Client) ConfirmRestore(
 		return nil, err
 	}
 	var failures []error
-	var sharingNames, scannedNames []string
+	var sharingNames []string
 	for _, name := range list {
 		if name.AgentError != nil {
 			failures = append(failures, fmt.Errorf("collection %q stays suspended: %w", name.Name, name.AgentError))
@@ -136,13 +145,10 @@ func (c *Client) ConfirmRestore(
 			sharingNames = append(sharingNames, name.Name)
 			continue
 		}
-		awaitsScan, err := r.confirmName(ctx, name)
-		if err != nil {
+		if err := r.confirmName(ctx, name.Name); err != nil {
 			return confirmed, err
 		}
-		if confirmed = append(confirmed, name); awaitsScan {
-			scannedNames = append(scannedNames, name.Name)
-		}
+		confirmed = append(confirmed, name)
 		if r.collections[name.Name].GetHasAgent() {
 			_, _ = r.applyAgentRecord(ctx, name.Name, false) // This only starts the scan, which the agent repeats by itself.
 		}
@@ -150,11 +156,10 @@ func (c *Client) ConfirmRestore(
 	for _, name := range selected {
 		// This ends the wait of an earlier confirmation for a scan.
 		if options.WithoutAgent && r.history != nil && !slices.ContainsFunc(list, func(listed SuspendedName) bool { return listed.Name == name }) {
-			_, err := r.confirmName(ctx, SuspendedName{Name: name})
-			failures = append(failures, err)
+			failures = append(failures, r.confirmName(ctx, name))
 		}
 	}
-	failures = append(failures, r.waitForScans(ctx, scannedNames))
+	failures = append(failures, r.waitForScans(ctx, selected))
 	if len(sharingNames) > 0 {
 		failures = append(failures, errcode.New(errcode.Denied, "%q stay suspended, because the restore may have undone a "+
 			"revocation or a removal; check 'fedstore restore status', repeat any that is missing, and pass --keep-sharing", sharingNames))
@@ -164,9 +169,12 @@ func (c *Client) ConfirmRestore(
 
 // readStatus returns the selected suspended names, in order.
 func (r *restoreReview) readStatus(ctx context.Context, selected []string) (list []SuspendedName, _ error) {
+	isExcluded := func(name string) bool { return len(selected) > 0 && !slices.Contains(selected, name) }
+	r.unscannedNames = nil
 	err := receiveAll(ctx, r.client.options.Timeout, r.core.GetRestoreStatus, &pb.RestoreStatusRequest{},
 		func(part *pb.RestoreStatus) {
 			r.history = cmp.Or(r.history, part.History)
+			r.unscannedNames = append(r.unscannedNames, slices.DeleteFunc(part.UnscannedCollections, isExcluded)...)
 			collection := part.Collection.GetCollection()
 			name := SuspendedName{
 				Name: cmp.Or(part.Project.GetName(), part.Group.GetName()), IsProject: part.Project != nil, IsGroup: part.Group != nil, IsListed: part.IsListed,
@@ -183,7 +191,7 @@ func (r *restoreReview) readStatus(ctx context.Context, selected []string) (list
 			if hasRecord && !r.options.WithoutAgent {
 				r.collections[name.Name] = part.Collection
 			}
-			if name.Name != "" && (len(selected) == 0 || slices.Contains(selected, name.Name)) {
+			if name.Name != "" && !isExcluded(name.Name) {
 				list = append(list, name)
 			}
 		})

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -13,43 +14,41 @@ import (
 
 const scanPollInterval = 200 * time.Millisecond
 
-// confirmName reports whether the grantees of the collection now wait for its agent's scan. The restored index has the
-// files that were deleted or excluded since the backup, and a suspension refuses scans.
-func (r *restoreReview) confirmName(ctx context.Context, name SuspendedName) (awaitsScan bool, err error) {
+// confirmName makes the grantees of a collection wait for its agent's scan, unless options.WithoutAgent is set. The
+// restored index has the files that were deleted or excluded since the backup, and a suspension refuses scans.
+func (r *restoreReview) confirmName(ctx context.Context, name string) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, r.client.options.Timeout)
 	defer cancel()
-	if r.collections[name.Name].GetHasAgent() && len(name.Grants) > 0 && !name.IsUnpublished {
+	request := &pb.ConfirmNamesRequest{HistoryId: r.history.Id, Names: []string{name}}
+	if r.options.WithoutAgent {
 		err = r.client.profile.Core.RefreshRegistry(ctx)
-		awaitsScan = version.Decode(r.client.profile.Trust.GetRegistry().GetFederationVersion()) >= version.V5
+		if version.Decode(r.client.profile.Trust.GetRegistry().GetFederationVersion()) >= version.V5 {
+			request.AwaitsScan = new(bool)
+		}
 	}
 	if err == nil {
-		_, err = r.core.ConfirmNames(ctx, &pb.ConfirmNamesRequest{HistoryId: r.history.Id, Names: []string{name.Name}, AwaitsScan: awaitsScan})
+		_, err = r.core.ConfirmNames(ctx, request)
 	}
 	if err != nil {
-		return false, fmt.Errorf("confirm %q: %w", name.Name, err)
-	}
-	return awaitsScan, nil
-}
-
-// waitForScans returns once the readers of each of collectionNames are served.
-func (r *restoreReview) waitForScans(ctx context.Context, collectionNames []string) error {
-	for index, name := range collectionNames {
-		if err := r.waitForScan(ctx, name); err != nil {
-			return errcode.New(errcode.Unavailable, "%q are confirmed, but their readers wait until the agent has scanned them (%v); "+
-				"'fedstore publish' shows what delays a scan, and 'fedstore restore confirm NAME --without-agent' serves the "+
-				"restored index instead", collectionNames[index:], err)
-		}
+		return fmt.Errorf("confirm %q: %w", name, err)
 	}
 	return nil
 }
 
-func (r *restoreReview) waitForScan(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, r.client.options.Timeout)
-	defer cancel()
+// waitForScans returns once the readers of the selected collections are served, also after an earlier confirmation.
+func (r *restoreReview) waitForScans(ctx context.Context, selected []string) error {
+	minCount, deadline := math.MaxInt, time.Time{}
 	for {
-		info, err := r.client.catalog.GetName(ctx, &pb.GetNameRequest{Name: name, Consistency: &pb.Consistency{Linearizable: true}, ChecksScan: true})
-		if err != nil || !info.AwaitsScan {
+		if _, err := r.readStatus(ctx, selected); err != nil || len(r.unscannedNames) == 0 {
 			return err
+		}
+		if len(r.unscannedNames) < minCount { // The timeout applies to each scan.
+			minCount, deadline = len(r.unscannedNames), time.Now().Add(r.client.options.Timeout)
+		}
+		if time.Now().After(deadline) {
+			return errcode.New(errcode.Unavailable, "%q are confirmed, but their readers wait until the agent has scanned them; "+
+				"'fedstore publish' shows what delays a scan, and 'fedstore restore confirm NAME --without-agent' serves the "+
+				"restored index instead", r.unscannedNames)
 		}
 		if err := timing.Sleep(ctx, scanPollInterval); err != nil {
 			return err

@@ -19,10 +19,13 @@ func TestReadersOfAConfirmedCollectionAwaitItsScan(t *testing.T) {
 	for _, name := range []string{"data", "gone"} {
 		f.runAs(ownerSite, "grant", name, sim.GetUser(readerSite))
 	}
+	privateRoot := f.WriteFiles(t, "ungranted", map[string][]byte{"file": []byte("saved")})
+	f.runAs(ownerSite, "publish", privateRoot, "--name", "ungranted")
+	f.runAs(ownerSite, "protect", "ungranted:")
 	backup := f.takeBackup()
 	require.NoError(t, os.Remove(filepath.Join(f.root, "other")))
 	f.runAs(ownerSite, "publish", f.root, "--name", "data")
-	for _, root := range []string{f.root, goneRoot} { // No scan ends without its root.
+	for _, root := range []string{f.root, goneRoot, privateRoot} { // No scan ends without its root.
 		require.NoError(t, os.Rename(root, root+".away"))
 	}
 	f.restoreBackup(backup)
@@ -32,6 +35,11 @@ func TestReadersOfAConfirmedCollectionAwaitItsScan(t *testing.T) {
 	result := f.RequireExit(t, exitUnavailable, owner, "restore", "confirm", "--keep-sharing", "--timeout", "5s")
 	require.Contains(t, string(result.Stderr), "their readers wait")
 	require.Empty(t, f.RequireExit(t, exitUnavailable, reader, "cat", "data:other", "--timeout", "3s").Stdout)
+
+	f.RequireExit(t, exitUnavailable, owner, "restore", "confirm", "--timeout", "2s")
+	require.Contains(t, string(f.runAs(ownerSite, "restore", "status").Stdout), "confirmed collection gone")
+	f.runAs(ownerSite, "grant", "ungranted", sim.GetUser(readerSite))
+	require.Empty(t, f.RequireExit(t, exitUnavailable, reader, "cat", "ungranted:file", "--timeout", "3s").Stdout)
 
 	require.NoError(t, os.Rename(f.root+".away", f.root))
 	f.runAs(ownerSite, "publish", f.root, "--name", "data")

@@ -179,8 +179,8 @@ type ConfirmNamesRequest struct {
 	// Collections, projects and groups of the caller.
 	Names []string `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
 	// The readers of these collections wait until a scan has removed what was deleted or excluded since the backup.
-	// A confirmation without it ends that wait.
-	AwaitsScan    bool `protobuf:"varint,500,opt,name=awaits_scan,json=awaitsScan,proto3" json:"awaits_scan,omitempty"`
+	// False ends that wait. If a client leaves it unset, the core sets it for a collection that has an agent.
+	AwaitsScan    *bool `protobuf:"varint,500,opt,name=awaits_scan,json=awaitsScan,proto3,oneof" json:"awaits_scan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,8 +230,8 @@ func (x *ConfirmNamesRequest) GetNames() []string {
 }
 
 func (x *ConfirmNamesRequest) GetAwaitsScan() bool {
-	if x != nil {
-		return x.AwaitsScan
+	if x != nil && x.AwaitsScan != nil {
+		return *x.AwaitsScan
 	}
 	return false
 }
@@ -454,9 +454,11 @@ type RestoreStatus struct {
 	// That of collection, or of the administrator's site.
 	GuestPolicy GuestPolicy `protobuf:"varint,22,opt,name=guest_policy,json=guestPolicy,proto3,enum=fedstore.v1.GuestPolicy" json:"guest_policy,omitempty"`
 	// Every user sees the description of project once that is confirmed.
-	IsListed      bool `protobuf:"varint,23,opt,name=is_listed,json=isListed,proto3" json:"is_listed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsListed bool `protobuf:"varint,23,opt,name=is_listed,json=isListed,proto3" json:"is_listed,omitempty"`
+	// With history: the user's confirmed collections whose grantees wait for a scan.
+	UnscannedCollections []string `protobuf:"bytes,500,rep,name=unscanned_collections,json=unscannedCollections,proto3" json:"unscanned_collections,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RestoreStatus) Reset() {
@@ -571,6 +573,13 @@ func (x *RestoreStatus) GetIsListed() bool {
 		return x.IsListed
 	}
 	return false
+}
+
+func (x *RestoreStatus) GetUnscannedCollections() []string {
+	if x != nil {
+		return x.UnscannedCollections
+	}
+	return nil
 }
 
 type SuspendedCollection struct {
@@ -1002,13 +1011,14 @@ const file_fedstore_v1_suspension_proto_rawDesc = "" +
 	"\acommand\"3\n" +
 	"\x12ConfirmSiteRequest\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x01 \x01(\fR\thistoryId\"r\n" +
+	"history_id\x18\x01 \x01(\fR\thistoryId\"\x87\x01\n" +
 	"\x13ConfirmNamesRequest\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\fR\thistoryId\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\x12&\n" +
-	"\vawaits_scan\x18\xf4\x03 \x01(\bB\x04\x88\xb5\x18\x05R\n" +
-	"awaitsScan\"\x95\x01\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\x12+\n" +
+	"\vawaits_scan\x18\xf4\x03 \x01(\bB\x04\x88\xb5\x18\x05H\x00R\n" +
+	"awaitsScan\x88\x01\x01B\x0e\n" +
+	"\f_awaits_scan\"\x95\x01\n" +
 	"\x13ApproveNamesRequest\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\fR\thistoryId\x12\x16\n" +
@@ -1023,7 +1033,7 @@ const file_fedstore_v1_suspension_proto_rawDesc = "" +
 	"\tlog_index\x18\x05 \x01(\x04R\blogIndex\">\n" +
 	"\x14RestoreStatusRequest\x12\x1b\n" +
 	"\x06owners\x18\x01 \x01(\tH\x00R\x06owners\x88\x01\x01B\t\n" +
-	"\a_owners\"\xb8\x05\n" +
+	"\a_owners\"\xee\x05\n" +
 	"\rRestoreStatus\x12.\n" +
 	"\ahistory\x18\x01 \x01(\v2\x14.fedstore.v1.HistoryR\ahistory\x12'\n" +
 	"\x0fsuspended_sites\x18\x02 \x03(\tR\x0esuspendedSites\x12'\n" +
@@ -1039,7 +1049,8 @@ const file_fedstore_v1_suspension_proto_rawDesc = "" +
 	"\x05group\x18\x14 \x01(\v2\x16.fedstore.v1.UserGroupR\x05group\x12*\n" +
 	"\x06grants\x18\x15 \x03(\v2\x12.fedstore.v1.GrantR\x06grants\x12;\n" +
 	"\fguest_policy\x18\x16 \x01(\x0e2\x18.fedstore.v1.GuestPolicyR\vguestPolicy\x12\x1b\n" +
-	"\tis_listed\x18\x17 \x01(\bR\bisListed\x1a=\n" +
+	"\tis_listed\x18\x17 \x01(\bR\bisListed\x124\n" +
+	"\x15unscanned_collections\x18\xf4\x03 \x03(\tR\x14unscannedCollections\x1a=\n" +
 	"\x0fNameCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xbd\x01\n" +
@@ -1184,6 +1195,7 @@ func file_fedstore_v1_suspension_proto_init() {
 		(*SuspensionCommand_ConfirmNames)(nil),
 		(*SuspensionCommand_ApproveNames)(nil),
 	}
+	file_fedstore_v1_suspension_proto_msgTypes[2].OneofWrappers = []any{}
 	file_fedstore_v1_suspension_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

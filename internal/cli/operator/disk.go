@@ -423,7 +423,7 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 	}
 	path, err := s.findRemovedDiskPath(ctx, diskID)
 	if path != "" {
-		err = eraseDiskSecrets(ctx, diskID, path, configPath != "")
+		err = waitForSecretErasure(ctx, diskID, path)
 	} else if err == nil && !emptied.isFound && initial.isStoreOnline && !initial.hasFailed {
 		err = timing.Sleep(ctx, resealingDelay) // Only the nodes of the disk's machine can erase their shares.
 	}

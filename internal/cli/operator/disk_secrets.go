@@ -37,11 +37,10 @@ func (s session) findRemovedDiskPath(ctx context.Context, diskID uint64) (string
 	return "", nil
 }
 
-// eraseDiskSecrets returns nil once the removed disk at path has no writable share and no whole credentials, and no
-// node will write one. isUnconfigured tells that the nodes' configurations no longer have the disk.
+// waitForSecretErasure returns nil once the removed disk at path has no writable share and no whole credentials.
 //
-// It first waits for the running nodes to erase their own, because one that is replacing its key may still add a share.
-func eraseDiskSecrets(ctx context.Context, diskID uint64, path string, isUnconfigured bool) error {
+// It erases nothing: a node may need its share until it has replaced its sealing key, and it then erases the share itself.
+func waitForSecretErasure(ctx context.Context, diskID uint64, path string) error {
 	disk := diskguard.Directory{Path: path, IsOptional: true}
 	markErr := disk.RunCall(func() error { return disklabel.SetRemoved(path, true) })
 	var secrets statedir.DiskSecrets
@@ -60,15 +59,10 @@ func eraseDiskSecrets(ctx context.Context, diskID uint64, path string, isUnconfi
 		return errcode.New(errcode.Conflict, "disk %d holds no fragment, but %q is a node's whole key; start that node and "+
 			"repeat this command, or unmount the disk, "+advice, diskID, secrets.ClearCredentialPaths[0])
 	}
-	var err error
-	for _, directory := range secrets.ShareDirectories {
-		err = errors.Join(err, disk.RunCall(func() error { return statedir.EraseAllShares(directory) }))
+	if len(secrets.ShareDirectories) == 0 {
+		return nil
 	}
-	if len(secrets.ShareDirectories) > 0 && !isUnconfigured {
-		err = errors.Join(err, markErr) // Without the mark, a running node writes a new share.
-	}
-	if err != nil {
-		return errcode.New(errcode.Conflict, "disk %d holds no fragment, but it may keep key shares: %v; unmount the disk, "+advice, diskID, err)
-	}
-	return nil
+	return errors.Join(errcode.New(errcode.Unavailable, "disk %d holds no fragment, but do not erase it yet: %q has a key share "+
+		"that its node may need; start or resume that node and repeat this command, or add --config if the node is stopped, "+
+		"or --erased if the node is gone for good and the disk is erased", diskID, secrets.ShareDirectories[0]), markErr)
 }

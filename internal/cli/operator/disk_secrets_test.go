@@ -28,9 +28,12 @@ func TestRemovedDiskKeepsNoShare(t *testing.T) {
 	sharePath := filepath.Join(path, "gateway/state/.share-key")
 	require.NoError(t, os.MkdirAll(filepath.Dir(sharePath), 0o700))
 	require.NoError(t, os.WriteFile(sharePath, []byte("share"), 0o600))
-	require.NoError(t, admin.removeDisk(t.Context(), 1, "", false))
-	require.NoFileExists(t, sharePath)
+	require.ErrorContains(t, admin.removeDisk(t.Context(), 1, "", false), "do not erase it yet")
+	require.FileExists(t, sharePath, "a stopped node may need the share")
 	require.True(t, disklabel.IsRemoved(path))
+
+	require.NoError(t, statedir.EraseAllShares(filepath.Join(path, "gateway"))) // The node has replaced its key.
+	require.NoError(t, admin.removeDisk(t.Context(), 1, "", false))
 }
 
 func TestRemovedDiskWithAWholeKeyMustBeErased(t *testing.T) {

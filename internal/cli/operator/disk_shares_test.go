@@ -14,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/dev/transporttest"
 	"github.com/fedstore/fedstore/internal/network/config"
@@ -77,7 +78,10 @@ func TestDiskWithAMatchingUnerasableShareMustBeDestroyed(t *testing.T) {
 		require.NoError(t, err)
 		// Not even root can open a directory for writing.
 		require.NoError(t, os.MkdirAll(filepath.Join(disk.Path, "gateway/state/.share-"+keyID), 0o700))
-		require.NoError(t, os.WriteFile(filepath.Join(disk.Path, "gateway/state/.share-writable"), nil, 0o600))
+		writablePath := filepath.Join(disk.Path, "gateway/state/.share-writable")
+		require.NoError(t, os.WriteFile(writablePath, nil, 0o600))
+		require.Equal(t, []string{".share-" + keyID}, statedir.ListDiskSecrets(disk.Path).UnerasableShares)
+		require.NoError(t, os.Remove(writablePath)) // Its node erases it.
 	}
 	admin := startRemovalCore(transporttest.NewFederation(t, storeSite), store)
 	require.ErrorContains(t, admin.removeDisk(t.Context(), 1, "", false), store.RemovedDisks[1].Path)

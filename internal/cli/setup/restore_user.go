@@ -88,11 +88,14 @@ func (r *restoreCommand) runForUser(ctx context.Context, caller *profile.Profile
 		if name.IsProject || name.IsGroup {
 			describe = describeSuspendedProject
 		}
-		if r.confirms {
+		if r.confirms || name.AwaitsScan {
 			state = "confirmed"
 		}
 		record, lines := describe(name)
-		record.Name, record.Suspended = name.Name, !r.confirms
+		if name.AwaitsScan {
+			record, lines = suspendedNameRecord{Type: record.Type, Grants: []grantRecord{}}, []string{"its readers wait for the agent's scan"}
+		}
+		record.Name, record.Suspended = name.Name, !r.confirms && !name.AwaitsScan
 		var text strings.Builder
 		text.WriteString(state + " " + record.Type + " " + name.Name)
 		for _, line := range lines {

@@ -6,7 +6,7 @@
 
 **Cause.** Running nodes replace their keys every 5 s, and the command waited for that only after a store's last disk.
 
-**Fix.** The command marks the disk, waits until the nodes have erased their shares, and erases what remains after 12 s. It refuses a disk that
+**Fix.** The command marks the disk, waits until the nodes have erased their shares, and [exits 4](disk_remove_erases_last_shares_of_stopped_gateway.md) if one remains after 12 s. It refuses a disk that
 still has whole credentials. Erasing at once was rejected: a node that is replacing its key could write a share afterwards.
 On another machine it cannot see the disk, and only waits for 12 s.
 

@@ -46,6 +46,11 @@ func (s *service) ConfirmNames(ctx context.Context, request *pb.ConfirmNamesRequ
 			return nil, err
 		}
 	}
+	if request.AwaitsScan == nil {
+		if err := s.setDefaultScanWait(ctx, request); err != nil {
+			return nil, err
+		}
+	}
 	return s.proposeCommand(ctx, principal.RoleUser,
 		&pb.SuspensionCommand{Command: &pb.SuspensionCommand_ConfirmNames{ConfirmNames: request}})
 }

@@ -62,7 +62,9 @@ func (s *service) readStatus(caller principal.Principal, request *pb.RestoreStat
 	var list []*sharing.Access
 	switch {
 	case caller.Role == principal.RoleUser:
-		list, err = listOwnedNames(view, registry, caller)
+		if list, err = listOwnedNames(view, registry, caller); err == nil {
+			first.UnscannedCollections, err = s.listUnscannedCollections(view, registry.History, caller.GetAddress())
+		}
 	case request.Owners != nil:
 		if err = principal.VerifySiteConfirmed(site, caller); err == nil {
 			list, err = sharing.ListAbsentOwnerNames(view, registry, *request.Owners, s.replica.GetUnixNanos())

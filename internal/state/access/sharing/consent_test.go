@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
@@ -67,4 +69,26 @@ func TestTransferPermitsNoGuestOfAManager(t *testing.T) {
 	createGuest(errcode.Denied, manager)
 	f.requireCode(errcode.OK, outsider, "later", newTransfer(owner))
 	createGuest(errcode.Denied, manager)
+}
+
+func TestProjectTransferRevivesNoGuest(t *testing.T) {
+	f := newFixture(t)
+	f.entry.Version = version.V5
+	createGuest := f.shareWithManager("later")
+	secretHash := sha256.Sum256(fmt.Append(nil, f.entry.Index))
+	createGuest(errcode.OK, manager)
+	requireGuestCode := func(expected errcode.Code) {
+		t.Helper()
+		_, _, err := AuthenticateGuest(f.state, "site01", secretHash[:], 0)
+		require.Equal(t, expected, errcode.Get(err), err)
+	}
+	requireGuestCode(errcode.OK)
+	for _, name := range []string{"data", "later"} {
+		f.requireCode(errcode.OK, owner, name, newTransfer(outsider))
+		requireGuestCode(errcode.Denied)
+	}
+	f.requireCode(errcode.OK, outsider, "data", &pb.SharingCommand{
+		Command: &pb.SharingCommand_SetGuestPolicy{SetGuestPolicy: pb.GuestPolicy_GUEST_POLICY_ALLOWED},
+	})
+	requireGuestCode(errcode.OK)
 }

@@ -137,7 +137,7 @@ func GetGuestAccess(reader kv.Reader, site, guestName string) (*Access, *pb.Gran
 	if _, err := membership.GetUser(reader, names.ToGuestUserName(guestName)+"@"+site); errcode.Get(err) != errcode.NotFound {
 		return nil, nil, cmp.Or(err, ErrUnknownGuest)
 	}
-	if err := checkGuestPolicies(reader, access.Project, grant.Guest, true); errcode.IsRefusal(err) {
+	if err := checkGuestPolicies(reader, access.Project, grant.Guest, keepsGuestsOfManagers(access.Project)); errcode.IsRefusal(err) {
 		return nil, nil, errcode.New(errcode.Denied, "an owner or a site of these files does not allow guests")
 	} else if err != nil {
 		return nil, nil, err

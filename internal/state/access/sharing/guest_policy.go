@@ -66,6 +66,11 @@ func (m *mutation) setCollectionGuestPolicy(policy pb.GuestPolicy) (*pb.SharingR
 // then has its owner chosen its managers in the knowledge that they can create guests: a transfer needs no acceptance.
 func hasOriginalOwner(project *pb.Project) bool { return project.OwnerStartIndex == project.Id }
 
+// keepsGuestsOfManagers is hasOriginalOwner for existing guests, which an upgrade to version.V5 does not refuse.
+func keepsGuestsOfManagers(project *pb.Project) bool {
+	return hasOriginalOwner(project) || project.OwnerStartIndex == 0
+}
+
 // checkGuestPolicies returns errcode.Denied unless the site of guest allows guests, and so do each collection of its
 // tag, the site of that collection's owner and the site of its agent. With trustsManagers, the collections of the owner
 // of project allow them by default.
