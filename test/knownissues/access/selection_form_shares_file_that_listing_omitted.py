@@ -1,4 +1,4 @@
-"""P275 and the fix 9af49dec ("Let console forms change only what their page showed"): sharing a selection shares no file that its
+"""Expected: sharing a selection shares no file that its
 listing did not show.
 
 Kind: access
