@@ -89,7 +89,7 @@ func (f *fixture) checkVersion4State(t *testing.T) {
 
 	roots := x509.NewCertPool()
 	require.True(t, roots.AppendCertsFromPEM([]byte(f.expected.S3.CertificatePEM)))
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, strings.TrimSuffix(f.expected.Version4.GuestURL, "/")+"/vault/raw/a", nil)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, strings.TrimSuffix(f.expected.Version4.GuestURL, "/")+"/files/vault/raw/a", nil)
 	require.NoError(t, err)
 	response, err := (&http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}).RoundTrip(request)
 	require.NoError(t, err)
