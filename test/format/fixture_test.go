@@ -388,9 +388,11 @@ func (f *fixture) checkBackup(t *testing.T) {
 	if f.expected.Version4 != nil {
 		// Its root is absent, so its readers would wait for a scan indefinitely.
 		f.RunAsUser(t, ownerSite, "restore", "confirm", "vault", "--keep-sharing", "--without-agent")
-		f.requireDurableFiles(t, addedSite, "vault", "", archivedFiles)
 	}
 	restoretest.ConfirmEverything(t, f.Federation)
+	if f.expected.Version4 != nil {
+		f.requireDurableFiles(t, addedSite, "vault", "", archivedFiles)
+	}
 
 	f.RequireExit(t, 3, f.GetUserProfile(ownerSite), "cat", "later:notes/small", "--snapshot", "1")
 	f.RequireExit(t, 3, f.GetUserProfile(readerSite), "cat", "study:data/notes/small")
