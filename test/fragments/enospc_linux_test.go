@@ -19,6 +19,10 @@ func (f *federation) mountSmallDisks() (paths []string) {
 	require.NoError(f.t, err)
 	for _, site := range status.Sites {
 		f.restartStore(site.Name, func() {
+			// The gateway writes a part of its state to these disks.
+			gateway := f.getProcess(site.Name, "gateway").Name
+			require.NoError(f.t, f.KillTarget(f.t.Context(), gateway))
+			defer func() { require.NoError(f.t, f.StartTarget(f.t.Context(), gateway)) }()
 			for _, disk := range site.Disks {
 				if disk.Holds != sim.HoldsFragments {
 					continue
