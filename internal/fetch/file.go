@@ -159,10 +159,11 @@ func (f *file) recordError(sourceErr *error, err error) {
 	}
 }
 
-// getError explains why f is incomplete. It returns nil if no source has failed yet.
+// getError explains why f is incomplete. It returns nil if no source has failed yet, and the copy is not lost.
 func (f *file) getError() error {
 	primary, secondary := f.originErr, f.durableErr
-	if f.entry.GetIsCopyLost() && errcode.Get(secondary) == errcode.Unavailable {
+	// The timeout may precede the first failure of a fragment read.
+	if f.entry.GetIsCopyLost() && isRetryable(secondary) {
 		secondary = errCopyLost
 	}
 	if getErrorRank(secondary) > getErrorRank(primary) {

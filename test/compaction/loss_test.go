@@ -12,6 +12,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+	"github.com/fedstore/fedstore/test/virtual"
 )
 
 // destroyOnlyStripe wipes two disks of each of three groups, while the stores cannot repair them.
@@ -37,11 +38,16 @@ func (f fixture) destroyOnlyStripe() {
 	}
 }
 
+// TestLostStripe runs in virtual time, because its fetch must receive the listing within its --timeout of 2 s.
 func TestLostStripe(t *testing.T) {
 	t.Parallel()
 	topology := sim.NewTopology(5)
 	topology.RoundTripMS, topology.RetentionPeriod = new(2.0), "1s"
-	f := fixture{t, simtest.Start(t, topology)}
+	virtual.Run(t, topology, checkLostStripe)
+}
+
+func checkLostStripe(t *testing.T, federation *simtest.Federation) {
+	f := fixture{t, federation}
 	files := map[string][]byte{
 		"empty": {}, "kept": simtest.GenerateBytes(1, 1<<20), "released": simtest.GenerateBytes(2, 4<<20),
 	}
