@@ -60,9 +60,10 @@ verify: ## Check formatting, lint, the module files and the other platforms' bui
 	shellcheck $(SCRIPTS)
 	mypy --strict --cache-dir=/dev/null bench/generate.py bench/many_files.py
 	cd test/powerloss && mypy --strict --cache-dir=/dev/null *.py
+	cd bench/overload && mypy --strict --cache-dir=/dev/null *.py
 	MYPYPATH=test/knownissues/harness:test/powerloss mypy --strict --allow-any-generics --no-warn-return-any --ignore-missing-imports \
 		--cache-dir=/dev/null test/knownissues/run.py test/knownissues/*/*.py
-	pyflakes3 bench/generate.py bench/many_files.py test/powerloss test/knownissues
+	pyflakes3 bench/generate.py bench/many_files.py bench/overload test/powerloss test/knownissues
 	GOOS=darwin go build ./...
 	GOOS=windows go build ./...
 
