@@ -91,7 +91,8 @@ def get_reader_offset(number: int) -> int:
 
 @contextmanager
 def run_probes(label: str) -> Iterator[None]:
-    stop, each_second = threading.Event(), [probes.record_counters]
+    stop = threading.Event()
+    each_second: list[Callable[[float], None]] = [probes.record_counters]
     threads = [threading.Thread(target=probes.run_each_second, args=(each_second, stop))]
     if INDEX_IN_SITE == 0:
         each_second += [probes.probe_read, probes.create_access_probe(OWNER_COUNT)]

@@ -10,6 +10,7 @@ import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from datetime import datetime
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
@@ -24,7 +25,7 @@ def list_files(pattern: str) -> list[Path]:
 
 
 records: list[Record] = [json.loads(line) for path in list_files("machine*.jsonl") for line in path.read_text().splitlines()]
-records.sort(key=lambda record: record["start"])
+records.sort(key=itemgetter("start"))
 
 
 def select_records(operation: str, label: str | None = None) -> list[Record]:
@@ -122,7 +123,7 @@ def describe_phase(phase: str, requests: list[Record], needed_bytes: float) -> f
     if needed_bytes:
         describe_resources(start, most, finish_times)
         describe_traffic(start, end, needed_bytes)
-        last_job = max(requests, key=lambda record: record["end"])
+        last_job = max(requests, key=itemgetter("end"))
         if len(samples := select_samples(last_job["machine"], start, end)) > 1:
             use = ", ".join(f"{name} {100 * share:.0f}%" for name, share in compute_use(samples[0], samples[-1]).items())
             print(f"    last: {last_job.get('profile')} on machine {last_job['machine']}; {use}")
