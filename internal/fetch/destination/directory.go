@@ -191,10 +191,12 @@ func (d *Directory) restrictMode(open *openDirectory) error {
 	return open.changeMode(func(current fs.FileMode) fs.FileMode {
 		if d.isCreated {
 			return addOwnerBits(d.getIndexedMode())
-		} else if d.parent != nil {
-			current &^= d.parent.clearedChildBits
 		}
-		return current & addOwnerBits(fs.FileMode(d.version.GetMode()))
+		allowedBits := addOwnerBits(fs.FileMode(d.version.GetMode()))
+		if d.parent != nil {
+			allowedBits &^= d.parent.clearedChildBits
+		}
+		return current & keepACLMask(open.handle, current, allowedBits)
 	})
 }
 
@@ -278,8 +280,12 @@ func (d *Directory) setAttributes(open *openDirectory) error {
 		}
 	}
 	mode := d.getIndexedMode()
-	if mode != info.Mode().Perm() && !d.isCreated && !d.canWidenMode() {
-		mode = mode&ownerBits | info.Mode().Perm()&^ownerBits
+	if mode != info.Mode().Perm() && !d.isCreated {
+		if d.canWidenMode() {
+			mode = keepACLMask(open.handle, info.Mode(), mode)
+		} else {
+			mode = mode&ownerBits | info.Mode().Perm()&^ownerBits
+		}
 	}
 	if mode == info.Mode().Perm() {
 		return nil

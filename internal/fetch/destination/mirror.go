@@ -290,7 +290,7 @@ func (f *File) inspectMirrored(ctx context.Context, parent *openDirectory, info 
 	if f.known, err = f.tree.Mirror.identifyEntry(ctx, parent, f.path, info); err != nil && (!f.tree.options.Overwrite || ctx.Err() != nil) {
 		return true, err
 	}
-	if f.known.GetStamp() != 0 && hasEqualContent(f.known.Version, f.version) && (!f.correctsAttributes() || f.hasAttributes(info)) {
+	if f.known.GetStamp() != 0 && hasEqualContent(f.known.Version, f.version) && (!f.correctsAttributes() || f.hasAttributes(info, f.getMode())) {
 		f.IsPresent = true
 		if f.hasChangedAttributes() {
 			f.recordInMirror()

@@ -105,6 +105,30 @@ func (f *File) endChanges() {
 	}
 }
 
+// syncMarkerName exists in the state directory while recorded entries, which the next run skips, need a final sync.
+const syncMarkerName = "needs-sync"
+
+// createSyncMarker needs no sync, since a restart of the machine ends that need. Without the marker, the run still syncs.
+func (m *Mirror) createSyncMarker() {
+	if m != nil {
+		_ = m.directory.root.WriteFile(syncMarkerName, nil, 0o600)
+	}
+}
+
+func (m *Mirror) hasSyncMarker() bool {
+	if m == nil {
+		return false
+	}
+	_, err := m.directory.root.Lstat(syncMarkerName)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+func (m *Mirror) removeSyncMarker() {
+	if m != nil {
+		_ = m.directory.root.Remove(syncMarkerName) // A marker that remains only makes the next run sync.
+	}
+}
+
 // closeState also drops what a run needs only for the case that it is killed.
 func (m *Mirror) closeState() (err error) {
 	if m == nil {

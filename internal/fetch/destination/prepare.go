@@ -114,8 +114,8 @@ func (f *File) correctsAttributes() bool {
 	return f.tree.options.Overwrite || f.IsOwn || f.hasChangedAttributes()
 }
 
-func (f *File) hasAttributes(info fs.FileInfo) bool {
-	return (info.Mode().Perm() == f.getMode() || !info.Mode().IsRegular()) && info.ModTime().Equal(f.getModificationTime())
+func (f *File) hasAttributes(info fs.FileInfo, mode fs.FileMode) bool {
+	return (info.Mode().Perm() == mode || !info.Mode().IsRegular()) && info.ModTime().Equal(f.getModificationTime())
 }
 
 func (f *File) inspectSymlink(parent *openDirectory, info fs.FileInfo) error {
@@ -145,14 +145,18 @@ func (f *File) inspectContent(ctx context.Context, parent *openDirectory, info f
 		return err
 	}
 	isCorrect, err := f.matchesStoredHash(ctx, existing)
-	if isCorrect && !f.hasAttributes(info) && f.correctsAttributes() {
+	mode := f.getMode()
+	if !f.IsOwn && !f.known.GetIsOwn() {
+		mode = keepACLMask(existing, info.Mode(), mode)
+	}
+	if isCorrect && !f.hasAttributes(info, mode) && f.correctsAttributes() {
 		if isHardLinked(info) {
 			isCorrect = false // A new inode replaces it, so that its other names keep their attributes.
 		} else if err = f.parent.checkStoredName(parent, f.getName()); err == nil && f.tree.Mirror != nil && !parent.isUnchanged(info) {
 			err = ErrContended // The indexed mtime would hide that write from later runs.
 		} else if err == nil {
 			if err = f.beginAttributeChange(); err == nil {
-				err = f.setAttributes(existing, parent, f.getName())
+				err = f.setAttributes(existing, parent, f.getName(), mode)
 			}
 		}
 	}

@@ -103,14 +103,18 @@ func Open(outputDirectory string, options Options) (*Root, error) {
 			r.writeLog = &writeLog{}
 		}
 	}
-	r.syncer = startSyncer(r.top, options.Progress)
+	r.syncer = startSyncer(r.top, r.Mirror, options.Progress)
 	return r, nil
 }
 
 // Close closes the directories. Every Tree must have been closed. Unless it returns nil, the files
 // that were reported as durable may lack their names after a power loss.
 func (r *Root) Close() error {
-	err := cmp.Or(r.syncer.stopSyncer(), r.Mirror.closeState())
+	err := r.syncer.stopSyncer()
+	if err == nil && r.syncer.needsFinalSync.Load() {
+		r.Mirror.removeSyncMarker()
+	}
+	err = cmp.Or(err, r.Mirror.closeState())
 	for _, open := range r.directories {
 		open.closeDirectory()
 	}

@@ -90,6 +90,8 @@ type syncer struct {
 	itemCount int64
 	// needsFinalSync is set if an inode has changed that no later fsync covers.
 	needsFinalSync atomic.Bool
+	// markFinalSync precedes each change of needsFinalSync.
+	markFinalSync func()
 	// fileSystemErr is the first error of syncfs. It may concern files of any later batch.
 	fileSystemErr error
 	// added and flush signal the first item of a batch, and a caller that waits for it.
@@ -100,11 +102,12 @@ type syncer struct {
 	queue []*syncItem
 }
 
-func startSyncer(top *openDirectory, progress *watchdog.Clock) *syncer {
+func startSyncer(top *openDirectory, mirror *Mirror, progress *watchdog.Clock) *syncer {
 	s := &syncer{
 		top: top, progress: progress, fileSystemTraits: getFileSystemTraits(top), getDirtySize: getDirtySize,
-		added: make(chan struct{}, 1), flush: make(chan struct{}, 1),
+		added: make(chan struct{}, 1), flush: make(chan struct{}, 1), markFinalSync: sync.OnceFunc(mirror.createSyncMarker),
 	}
+	s.needsFinalSync.Store(mirror.hasSyncMarker())
 	s.running.Go(func() {
 		for range s.added {
 			select {
@@ -133,6 +136,11 @@ func (s *syncer) stopSyncer() error {
 	}
 	// Without a journal, ext4 writes inodes after the cache flush of syncfs.
 	return syncDescriptor(s.top.handle, true)
+}
+
+func (s *syncer) requireFinalSync() {
+	s.markFinalSync()
+	s.needsFinalSync.Store(true)
 }
 
 func sendSignal(channel chan struct{}) {
@@ -178,7 +186,7 @@ func (s *syncer) syncFileSystem() error {
 func (s *syncer) addSymlink(parent *openDirectory) {
 	// This changes only the ctime. A journal commits that after the link's own change.
 	if parent.handle.Chown(-1, -1) != nil && s.hasJournal || s.linksNeedSyncfs {
-		s.needsFinalSync.Store(true)
+		s.requireFinalSync()
 	}
 }
 
@@ -194,7 +202,7 @@ func (s *syncer) syncBatch(batch []*syncItem) {
 	isLarge := s.prefersSyncfs(len(batch))
 	var batchErr error
 	if isLarge {
-		s.needsFinalSync.Store(true)
+		s.requireFinalSync()
 		batchErr = s.syncFileSystem()
 	}
 	var covered []*syncItem

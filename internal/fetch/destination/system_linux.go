@@ -90,9 +90,9 @@ func setDescriptorTime(descriptor int, modificationTime time.Time) error {
 }
 
 // setAttributes sets the mtime and mode of open.
-func (f *File) setAttributes(open *os.File, _ *openDirectory, _ string) error {
+func (f *File) setAttributes(open *os.File, _ *openDirectory, _ string, mode fs.FileMode) error {
 	timeErr := setDescriptorTime(int(open.Fd()), f.getModificationTime())
-	return wrapAttributeError(setFileMode(open, f.getMode()), timeErr)
+	return wrapAttributeError(setFileMode(open, mode), timeErr)
 }
 
 // finishPartial reports delayed write errors and sets the attributes. It keeps the lock.
@@ -114,7 +114,7 @@ func (f *File) finishPartial(parent *openDirectory) error {
 	if err != nil {
 		return os.NewSyscallError("close", err)
 	}
-	return f.setAttributes(f.partial, parent, f.partialName)
+	return f.setAttributes(f.partial, parent, f.partialName, f.getMode())
 }
 
 func (d *openDirectory) setMode(mode fs.FileMode) error { return setFileMode(d.handle, mode) }

@@ -15,17 +15,19 @@ func (*File) createUnnamed(*openDirectory) (*os.File, error) { return nil, error
 func (*File) linkUnnamed(*openDirectory, *os.File) error     { return errors.ErrUnsupported }
 
 // setAttributes sets the mtime and mode of the entry name of parent.
-func (f *File) setAttributes(open *os.File, parent *openDirectory, name string) error {
+func (f *File) setAttributes(open *os.File, parent *openDirectory, name string, mode fs.FileMode) error {
 	timeErr := parent.root.Chtimes(name, time.Time{}, f.getModificationTime())
-	return wrapAttributeError(verifyMode(parent.root.Chmod(name, f.getMode()), open, f.getMode()), timeErr)
+	return wrapAttributeError(verifyMode(parent.root.Chmod(name, mode), open, mode), timeErr)
 }
+
+func getEffectiveMode(_ *os.File, current fs.FileMode) fs.FileMode { return current }
 
 // finishPartial syncs first, because a delayed write would change the mtime.
 func (f *File) finishPartial(parent *openDirectory) error {
 	if err := f.partial.Sync(); err != nil {
 		return err
 	}
-	return f.setAttributes(f.partial, parent, f.partialName)
+	return f.setAttributes(f.partial, parent, f.partialName, f.getMode())
 }
 
 func (d *openDirectory) setMode(mode fs.FileMode) error {

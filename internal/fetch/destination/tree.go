@@ -155,7 +155,7 @@ func (t *Tree) adoptTop(version *pb.FileVersion) {
 	// A concurrent fetch restricts the mode before it writes, so the mode is read after wasEmpty.
 	top, current := t.topNode, t.top.info.Mode()
 	if info, err := t.top.handle.Stat(); err == nil {
-		current = info.Mode()
+		current = getEffectiveMode(t.top.handle, info.Mode())
 	}
 	top.version = version
 	isReplaced := t.options.Overwrite && len(t.treeOptions.Path) == 0 && !t.treeOptions.IsFiltered

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/fedstore/fedstore/internal/base/acl"
 	"github.com/fedstore/fedstore/internal/base/bufferpool"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
@@ -116,12 +117,8 @@ func (f File) GetAttributes() (attributes Attributes, _ error) {
 		return attributes, err
 	}
 	for name := range bytes.SplitSeq(list[:size], []byte{0}) {
-		var addACL func([]byte)
+		addACL := acl.Parsers[string(name)]
 		switch {
-		case string(name) == "system.posix_acl_access":
-			addACL = attributes.addPOSIXACL
-		case string(name) == "system.nfs4_acl":
-			addACL = attributes.addNFS4ACL
 		case string(name) == "system.posix_acl_default":
 			attributes.Omissions |= OmitsACL
 		case string(name) == "security.capability", bytes.HasPrefix(name, []byte("user.")):
@@ -132,10 +129,13 @@ func (f File) GetAttributes() (attributes Attributes, _ error) {
 		}
 		size, err := retryInterrupted(func() (int, error) { return unix.Fgetxattr(int(f), string(name), value) })
 		if err == nil {
-			addACL(value[:size])
+			addACL(&attributes.Restriction, value[:size])
 		} else if !errors.Is(err, unix.ENODATA) && !errors.Is(err, errors.ErrUnsupported) {
 			return attributes, err
 		}
+	}
+	if attributes.IsExtended {
+		attributes.Omissions |= OmitsACL
 	}
 	return attributes, nil
 }

@@ -1,4 +1,4 @@
-package dataset
+package acl
 
 import (
 	"encoding/binary"
@@ -26,18 +26,18 @@ func encodeNFS4ACL(entries ...nfs4Entry) []byte {
 func TestNFS4ACLGivesThePermissionsOfTheOwningGroup(t *testing.T) {
 	owner, user := nfs4Entry{0, 0x23, "OWNER@"}, nfs4Entry{0, 0x23, "1000"}
 	for _, test := range []struct {
-		entries           []nfs4Entry
-		expectedMode      uint32
-		expectedOmissions Omissions
+		entries      []nfs4Entry
+		expectedMode uint32
+		isExtended   bool
 	}{
-		{[]nfs4Entry{owner, {0, 0x23, "GROUP@"}}, 0o770, 0},
-		{[]nfs4Entry{owner, user, {0, 0, "GROUP@"}}, 0o700, OmitsACL},
-		{[]nfs4Entry{owner, user, {1, 0x02, "GROUP@"}, {0, 0x23, "EVERYONE@"}}, 0o750, OmitsACL},
+		{[]nfs4Entry{owner, {0, 0x23, "GROUP@"}}, 0o770, false},
+		{[]nfs4Entry{owner, user, {0, 0, "GROUP@"}}, 0o700, true},
+		{[]nfs4Entry{owner, user, {1, 0x02, "GROUP@"}, {0, 0x23, "EVERYONE@"}}, 0o750, true},
 	} {
-		var attributes Attributes
-		attributes.addNFS4ACL(encodeNFS4ACL(test.entries...))
-		require.Equal(t, test.expectedMode, attributes.RestrictMode(0o770))
-		require.Equal(t, test.expectedOmissions, attributes.Omissions)
+		var restriction Restriction
+		restriction.addNFS4ACL(encodeNFS4ACL(test.entries...))
+		require.Equal(t, test.expectedMode, restriction.RestrictMode(0o770))
+		require.Equal(t, test.isExtended, restriction.IsExtended)
 	}
 }
 
@@ -45,9 +45,9 @@ func FuzzACLRestrictsOnlyTheGroup(f *testing.F) {
 	f.Add(encodeNFS4ACL(nfs4Entry{0, 0x23, "1000"}, nfs4Entry{0, 1, "GROUP@"}))
 	f.Add([]byte{2, 0, 0, 0, 4, 0, 5, 0, 0, 0, 0, 0})
 	f.Fuzz(func(t *testing.T, value []byte) {
-		var attributes Attributes
-		attributes.addNFS4ACL(value)
-		attributes.addPOSIXACL(value)
-		require.EqualValues(t, 0o707, attributes.RestrictMode(0o777)&^GroupBits)
+		var restriction Restriction
+		restriction.addNFS4ACL(value)
+		restriction.addPOSIXACL(value)
+		require.EqualValues(t, 0o707, restriction.RestrictMode(0o777)&^GroupBits)
 	})
 }

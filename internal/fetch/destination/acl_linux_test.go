@@ -1,0 +1,73 @@
+package destination
+
+import (
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// setNamedUserACL gives the owner, one named user and the mask userBits, the owning group groupBits, and others nothing.
+func setNamedUserACL(t *testing.T, path string, userBits, groupBits uint16) {
+	value := binary.LittleEndian.AppendUint32(nil, 2)
+	for _, entry := range [][2]uint16{{0x01, userBits}, {0x02, userBits}, {0x04, groupBits}, {0x10, userBits}, {0x20, 0}} {
+		value = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(value, entry[0]), entry[1])
+		value = binary.LittleEndian.AppendUint32(value, uint32(os.Getuid()))
+	}
+	err := unix.Setxattr(path, "system.posix_acl_access", value, 0)
+	if errors.Is(err, errors.ErrUnsupported) {
+		t.Skip("the temporary directory has no ACLs")
+	}
+	require.NoError(t, err)
+}
+
+func TestExistingEntriesKeepTheirACLMask(t *testing.T) {
+	for _, test := range []struct {
+		overwrite                           bool
+		groupBits                           uint16
+		indexedBits                         uint32
+		expectedDirectoryMode, expectedMode fs.FileMode
+	}{
+		{false, 0, 0, 0o770, 0o660},
+		{true, 0, 0, 0o770, 0o660},
+		{true, 4, 0o040, 0o770, 0o660},
+		{true, 0, 0o004, 0o774, 0o664},
+		// The owning group has more than the index gives it.
+		{false, 4, 0, 0o700, 0o660},
+		{true, 4, 0, 0o700, 0o600},
+	} {
+		directory, file := t.TempDir(), testEntry{path: "runs/result", mode: 0o600 | test.indexedBits, data: []byte("1,2")}
+		require.NoError(t, os.Mkdir(filepath.Join(directory, "runs"), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, file.path), file.data, 0o600))
+		setNamedUserACL(t, filepath.Join(directory, "runs"), 7, test.groupBits)
+		setNamedUserACL(t, filepath.Join(directory, file.path), 6, test.groupBits)
+
+		writtenCount, err := fetchEntries(t, directory, Options{Overwrite: test.overwrite}, newDirectoryEntry("runs", 0o700|test.indexedBits), file)
+		require.NoError(t, err)
+		require.Zero(t, writtenCount)
+		for path, expected := range map[string]fs.FileMode{"runs": test.expectedDirectoryMode, file.path: test.expectedMode} {
+			info, err := os.Stat(filepath.Join(directory, path))
+			require.NoError(t, err)
+			require.Equal(t, expected, info.Mode().Perm(), "%s of %+v", path, test)
+		}
+	}
+}
+
+func TestACLOfTheOutputDirectoryDoesNotRestrictItsEntries(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "runs"), 0o700))
+	require.NoError(t, os.Chmod(filepath.Join(directory, "runs"), 0o770))
+	setNamedUserACL(t, directory, 7, 0)
+	_, err := fetchEntries(t, directory, Options{}, newDirectoryEntry("", 0o700), newDirectoryEntry("runs", 0o770))
+	require.NoError(t, err)
+	for _, path := range []string{".", "runs"} {
+		info, err := os.Stat(filepath.Join(directory, path))
+		require.NoError(t, err)
+		require.Equal(t, fs.FileMode(0o770), info.Mode().Perm(), path)
+	}
+}
