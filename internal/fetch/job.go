@@ -22,6 +22,9 @@ import (
 // lacks federation version 3 also denies a stripe from which the file has moved.
 const maxDenialRetryCount = 3
 
+// agentLookupPassCount is the number of passes with an unavailable agent after which a job checks whether its collection has moved.
+const agentLookupPassCount = 8
+
 // job transfers a run of files.
 type job struct {
 	*transfer
@@ -62,7 +65,8 @@ func (j *job) fetchFiles(ctx context.Context) {
 		}
 		if j.ctx.Err() != nil {
 			j.reviseDenials(context.Cause(j.ctx))
-		} else if slices.ContainsFunc(j.files, (*file).needsRefresh) {
+		} else if slices.ContainsFunc(j.files, (*file).needsRefresh) ||
+			(passIndex+1)%agentLookupPassCount == 0 && slices.ContainsFunc(j.files, (*file).hasUnavailableOrigin) {
 			j.refreshListing()
 		}
 		j.findLaterCopies()
@@ -113,7 +117,7 @@ func (j *job) removeFinishedFiles() {
 // failFile keeps the partial file if a later fetch can resume it, or an earlier one wrote it, perhaps from another source.
 func (j *job) failFile(f *file, err error) {
 	code := errcode.Get(err)
-	if code == errcode.Unavailable || code == errcode.Other || isSuperseded(err) || f.hasEarlierBlocks {
+	if code == errcode.Unavailable || code == errcode.Other || errcode.IsRefusal(err) || isSuperseded(err) || f.hasEarlierBlocks {
 		f.sink.Suspend()
 	} else {
 		f.sink.Discard()
@@ -135,6 +139,20 @@ func (f *file) needsRefresh() bool {
 		return false
 	}
 	return errcode.IsRefusal(f.originErr) || errcode.Get(f.durableErr) == errcode.Unavailable || errcode.IsRefusal(f.durableErr) && !errors.Is(f.durableErr, errNoDurableCopy)
+}
+
+func (f *file) hasUnavailableOrigin() bool {
+	return !f.isComplete && errcode.Get(f.originErr) == errcode.Unavailable
+}
+
+// followCollection makes the origin untried if current, which may be nil, has another agent.
+func (f *file) followCollection(current *pb.Collection) {
+	if current == nil || f.collection == nil || f.getAgentID() == (agentID{current.GetAgentSite(), current.GetAgentName()}) {
+		return
+	}
+	if f.collection = current; errcode.IsRefusal(f.originErr) || isRetryable(f.originErr) {
+		f.originErr = nil
+	}
 }
 
 func (f *file) needsRelocation() bool { return len(f.entry.GetExtents()) > 0 && f.needsRefresh() }
@@ -169,16 +187,18 @@ func (j *job) classifyAbsence(listingErr error) error {
 
 var errEndOfRange = errors.New("end of the requested part of the listing")
 
-// refreshListing resolves the job's paths again. It takes the current copies, manifests and key epochs, which
-// compaction, repair and resharing change, and ends the transfer if the reader has lost access altogether or the
+// refreshListing resolves the job's paths again. It takes the current agents, copies, manifests and key epochs, which
+// moves, compaction, repair and resharing change, and ends the transfer if the reader has lost access altogether or the
 // project has changed. The versions that the job transfers never change.
 func (j *job) refreshListing() {
 	j.tables.clearLocations()
 	listed, manifests, remaining := map[*file]bool{}, maps.Clone(j.manifests), j.files
 	request := &pb.ResolveFetchRequest{StartAfter: j.startAfter}
 	err := j.listPages(j.ctx, j.getIdleTimeout(), request, func(page *pb.FetchPage) error {
-		for _, stripe := range page.GetStripes() {
-			manifests[stripe.GetId()] = stripe
+		collections, stripes := indexPage(page)
+		maps.Copy(manifests, stripes)
+		for _, f := range j.files {
+			f.followCollection(collections[f.entry.GetFile().GetCollectionId()])
 		}
 		j.manifests = manifests
 		j.keyEpochs = j.keyEpochs.addPage(page)

@@ -29,19 +29,19 @@ const (
 
 // Version is a resolved file version. It grants nothing: each read of it is authorized anew.
 type Version struct {
-	Entry      *pb.Entry
-	query      *pb.ResolveFetchRequest
-	collection *pb.Collection
-	// latest is replaced when a read finds that the durable copy has changed.
+	Entry *pb.Entry
+	query *pb.ResolveFetchRequest
+	// latest is replaced when a read finds that the durable copy or the agent has changed.
 	latest atomic.Pointer[resolvedCopy]
 	tables tableCache
 }
 
-// resolvedCopy is an entry with what its durable copy needs. It is immutable.
+// resolvedCopy is an entry with what its sources need. It is immutable.
 type resolvedCopy struct {
-	entry     *pb.Entry
-	manifests map[uint64]*pb.Stripe
-	keyEpochs keyEpochs
+	collection *pb.Collection
+	entry      *pb.Entry
+	manifests  map[uint64]*pb.Stripe
+	keyEpochs  keyEpochs
 }
 
 // Resolve returns the version of the one regular file that query names.
@@ -68,8 +68,8 @@ func (e *Engine) resolveEntry(ctx context.Context, query *pb.ResolveFetchRequest
 		version.Entry = page.GetEntries()[0]
 		version.latest.Store(&resolvedCopy{
 			entry: version.Entry, manifests: stripes, keyEpochs: keyEpochs{}.addPage(page),
+			collection: collections[version.Entry.GetFile().GetCollectionId()],
 		})
-		version.collection = collections[version.Entry.GetFile().GetCollectionId()]
 		return errEndOfRange
 	})
 	switch {
@@ -120,7 +120,7 @@ func (e *Engine) readRange(ctx context.Context, version *Version, request rangeR
 			Engine: e, query: version.query, source: source, counters: &Counters{}, progress: &watchdog.Clock{},
 			abort: abort, fileKeys: &sync.Map{}, tables: &version.tables, rangeEndBlock: endBlock,
 		},
-		version: version, template: newFile(version.Entry, version.collection, source, 0, 0).excludeUnstableCopy(),
+		version: version, template: newFile(version.Entry, version.latest.Load().collection, source, 0, 0).excludeUnstableCopy(),
 		isOpen: request.isOpen, firstBlock: firstBlock, nextBlock: firstBlock, plannedBlock: firstBlock, endBlock: endBlock,
 		originPartBlockCount: firstOriginPartBlockCount, originPartLimit: maxOriginPartBlockCount,
 	}

@@ -238,7 +238,7 @@ func (r *readAhead) startPart(ctx context.Context, endBlock uint64, reservedSize
 		next.blocks[i] = make(chan []byte, 1)
 	}
 	resolved := r.version.latest.Load()
-	f := newFile(resolved.entry, r.version.collection, r.source, next.firstBlock, endBlock).excludeUnstableCopy()
+	f := newFile(resolved.entry, resolved.collection, r.source, next.firstBlock, endBlock).excludeUnstableCopy()
 	f.sink = next
 	partJob := &job{
 		transfer: r.transfer, files: []*file{f}, manifests: resolved.manifests, keyEpochs: resolved.keyEpochs,
@@ -247,8 +247,8 @@ func (r *readAhead) startPart(ctx context.Context, endBlock uint64, reservedSize
 	}
 	r.running.Go(func() {
 		partJob.fetchFiles(ctx)
-		if f.entry != resolved.entry {
-			r.version.latest.CompareAndSwap(resolved, &resolvedCopy{f.entry, partJob.manifests, partJob.keyEpochs})
+		if f.entry != resolved.entry || f.collection != resolved.collection {
+			r.version.latest.CompareAndSwap(resolved, &resolvedCopy{f.collection, f.entry, partJob.manifests, partJob.keyEpochs})
 		}
 		next.duration.Store(int64(max(time.Since(next.startTime), 1)))
 		partJob.reportAdmission()

@@ -196,9 +196,9 @@ func (r *treeRead) visitBatch(ctx context.Context, batch *treeBatch, visit TreeV
 }
 
 func (r *treeRead) streamEntry(ctx context.Context, batch *treeBatch, streamed *treeEntry, output io.Writer) error {
-	version := &Version{Entry: streamed.entry, collection: streamed.collection, query: proto.CloneOf(r.query)}
+	version := &Version{Entry: streamed.entry, query: proto.CloneOf(r.query)}
 	version.query.Path = streamed.entry.Path
-	version.latest.Store(&resolvedCopy{entry: streamed.entry, manifests: batch.manifests, keyEpochs: batch.keyEpochs})
+	version.latest.Store(&resolvedCopy{streamed.collection, streamed.entry, batch.manifests, batch.keyEpochs})
 	if _, err := r.ReadRange(ctx, version, r.source, 0, streamed.entry.GetFile().GetSize(), output); err != nil {
 		return fmt.Errorf("%q: %w", streamed.entry.Path, err)
 	}
