@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/pem"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,12 +17,15 @@ import (
 	"github.com/fedstore/fedstore/internal/cli/command"
 	"github.com/fedstore/fedstore/internal/network/enrollment"
 	"github.com/fedstore/fedstore/internal/network/profile"
+	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
 const (
 	defaultCredentialLifetime = 30 * 24 * time.Hour
 	// Without a region, or in an old one, version 1 of the AWS CLI presigns with Signature Version 2.
 	signingRegion = "fedstore"
+	// webRouteTimeout is the delay that a firewall which drops packets causes for each gateway behind it.
+	webRouteTimeout = 3 * time.Second
 )
 
 // AddCommands adds the commands to root.
@@ -119,8 +123,22 @@ func callGateway[Response any](ctx context.Context, environment *command.Environ
 	if err := opened.Core.RefreshRegistry(ctx); err != nil {
 		return nil, err
 	}
-	return enrollment.CallGateway(ctx, opened.Dialer, opened.Trust, opened.Principal.Site, pb.NewWebAccessClient,
+	return enrollment.CallSelectedGateway(ctx, opened.Dialer, opened.Trust, opened.Principal.Site,
+		func(gateway transport.Target) error { return checkWebRoute(ctx, opened, gateway) }, pb.NewWebAccessClient,
 		func(gateway pb.WebAccessClient) (*Response, error) { return call(ctx, gateway) })
+}
+
+// checkWebRoute fails if only a gateway on port 443 leads to gateway, since that forwards no browser or S3 client.
+func checkWebRoute(ctx context.Context, opened *profile.Profile, gateway transport.Target) error {
+	isForwarder := func(address string) bool { return strings.HasSuffix(address, ":443") }
+	if isForwarder(gateway.Address) || !slices.ContainsFunc(opened.Trust.GetSite(gateway.Peer.Site).GetGatewayAddresses(), isForwarder) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, webRouteTimeout)
+	defer cancel()
+	anonymous := transport.NewDialer(nil, opened.Trust, opened.Dialer.GetProxy()) // No gateway forwards it.
+	defer anonymous.Close()
+	return anonymous.CheckAddress(ctx, gateway)
 }
 
 // saveCertificate saves the endpoint's self-signed certificate and returns its path,

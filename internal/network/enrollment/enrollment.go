@@ -170,9 +170,23 @@ func CallGateway[Client, Response any](
 	ctx context.Context, dialer *transport.Dialer, trust *identity.Trust, site string,
 	newClient func(grpc.ClientConnInterface) Client, call func(Client) (*Response, error),
 ) (*Response, error) {
+	return CallSelectedGateway(ctx, dialer, trust, site, func(transport.Target) error { return nil }, newClient, call)
+}
+
+// CallSelectedGateway is CallGateway, but takes a gateway as unavailable while checkGateway fails.
+func CallSelectedGateway[Client, Response any](
+	ctx context.Context, dialer *transport.Dialer, trust *identity.Trust, site string, checkGateway func(transport.Target) error,
+	newClient func(grpc.ClientConnInterface) Client, call func(Client) (*Response, error),
+) (*Response, error) {
 	cause := errors.New("no answer")
 	for range retry.Default.IterateAttempts(ctx) {
 		for _, gateway := range transport.GetGatewayTargets(trust.GetSite(site)) {
+			if err := checkGateway(gateway); err != nil {
+				if ctx.Err() == nil {
+					cause = err
+				}
+				continue
+			}
 			connection, err := dialer.GetConnection(gateway, "")
 			if err != nil {
 				return nil, err

@@ -54,7 +54,9 @@ type webAccess struct {
 
 // newWebService serves S3 and the console on the gateway's own port.
 func newWebService(runtime *node.Runtime, authority *identity.Authority, provider console.IdentityProvider) (node.Service, error) {
-	access := &webAccess{site: runtime.Principal.Site, endpoint: &pb.WebEndpoint{Url: "https://" + runtime.Config.AdvertiseAddress}}
+	// The identity provider has registered advertisedURL. Clients get it without the default port, which htslib would sign but not send.
+	advertisedURL := "https://" + runtime.Config.AdvertiseAddress
+	access := &webAccess{site: runtime.Principal.Site, endpoint: &pb.WebEndpoint{Url: strings.TrimSuffix(advertisedURL, ":443")}}
 	access.clock, access.core = &runtime.Trust.Clock, pb.NewMembershipClient(runtime.Core)
 	tlsConfig, err := access.loadCertificate(runtime)
 	if err != nil {
@@ -70,7 +72,7 @@ func newWebService(runtime *node.Runtime, authority *identity.Authority, provide
 	logServices := access.versions.NewServices(runtime)
 	access.buckets = s3.NewHandler(access.site, access.issuer, clients, access.versions, access.clock)
 	access.guests = guest.NewHandler(pb.NewGuestsClient(runtime.Core), clients)
-	access.console = console.New(console.Options{Clients: clients, FindUser: access.findUser, URL: access.endpoint.Url, Provider: provider})
+	access.console = console.New(console.Options{Clients: clients, FindUser: access.findUser, URL: advertisedURL, Provider: provider})
 	pb.RegisterWebAccessServer(runtime.Server, access)
 	connections := transport.NewConnectionQueue(&net.TCPAddr{})
 	runtime.Server.SetWeb(&transport.Web{Config: tlsConfig, AddConnection: connections.Add})

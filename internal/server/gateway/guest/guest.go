@@ -112,6 +112,9 @@ func (h *Handler) serveRequest(response http.ResponseWriter, request *http.Reque
 		return c.sendDirectory(request.URL.Query().Get("path"))
 	case kind == "files":
 		return c.sendFile(path)
+	case kind == escapedFileRoute:
+		nameOffset := strings.LastIndex(path, "/") + 1
+		return c.sendFile(path[:nameOffset] + strings.ReplaceAll(path[nameOffset:], "%25", "%"))
 	case kind == "archive":
 		return c.sendArchive(strings.TrimSuffix(path, "/"))
 	case route == "manifest":

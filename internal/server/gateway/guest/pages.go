@@ -33,6 +33,8 @@ const (
 	// streamWriteTimeout is how long a client may take for one buffer.
 	streamWriteTimeout = 3 * time.Minute
 	htmlType           = "text/html; charset=utf-8"
+	// escapedFileRoute is the route "files" for a path whose last name has "%25" in place of each "%".
+	escapedFileRoute = "escaped"
 )
 
 //go:embed pages.html
@@ -76,13 +78,22 @@ func (c *call) getURL(route, entryPath string) string {
 	return c.basePath + (&url.URL{Path: "/" + route + "/" + entryPath}).EscapedPath()
 }
 
+// getFileURL encodes the last name twice for GNU Wget 1, which decodes it twice, and would save "a%20b" over "a b".
+func (c *call) getFileURL(filePath string) string {
+	directory, name := path.Split(filePath)
+	if strings.Contains(name, "%") && strings.HasPrefix(c.request.UserAgent(), "Wget/1.") {
+		return c.getURL(escapedFileRoute, directory+strings.ReplaceAll(name, "%", "%25"))
+	}
+	return c.getURL("files", filePath)
+}
+
 func (c *call) writeRow(output io.Writer, entry client.Entry, name string) error {
 	data := row{Entry: entry, Name: name}
 	if entry.Type == client.TypeDirectory {
 		// wget would save the page at PATH/ over the file PATH/index.html.
 		data.Name, data.URL = name+"/", c.basePath+"/directory?path="+url.QueryEscape(entry.Path)
 	} else if entry.Type == client.TypeFile && !entry.Withdrawn {
-		data.URL = c.getURL("files", entry.Path)
+		data.URL = c.getFileURL(entry.Path)
 	}
 	return templates.ExecuteTemplate(output, "row", data)
 }

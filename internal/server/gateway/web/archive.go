@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -78,10 +79,38 @@ func writeArchive(ctx context.Context, output io.Writer, tree *client.Tree, getN
 	// Most research data is compressed already, and deflate would be slower than the link.
 	framed, _ := gzip.NewWriterLevel(buffered, gzip.NoCompression) // The level is valid.
 	archive := tar.NewWriter(framed)
+	// GNU tar applies a directory's mode at the first member outside it, and "raw.md" is listed between "raw" and "raw/a".
+	// So a directory waits until the listing reaches its entries. The last of pendingDirectories is due first.
+	var pendingDirectories []client.Entry
+	writeDirectories := func(isDue func(prefix string) bool) error {
+		for _, directory := range slices.Backward(pendingDirectories) {
+			if !isDue(directory.Path + "/") {
+				break
+			}
+			if err := writeArchiveEntry(archive, getName(directory.Path), directory, nil); err != nil {
+				return err
+			}
+			pendingDirectories = pendingDirectories[:len(pendingDirectories)-1]
+		}
+		return nil
+	}
+	isEmpty := true
 	err := tree.ReadEntries(ctx, func(entry client.Entry, writeContent func(io.Writer) error) error {
+		isEmpty = false
+		if err := writeDirectories(func(prefix string) bool { return prefix <= entry.Path }); err != nil {
+			return err
+		}
+		if entry.Type == client.TypeDirectory {
+			pendingDirectories = append(pendingDirectories, entry)
+			return nil
+		}
 		return writeArchiveEntry(archive, getName(entry.Path), entry, writeContent)
 	})
-	for _, finish := range []func() error{archive.Close, framed.Close, buffered.Flush} {
+	if isEmpty { // No member implies the top-level directory.
+		pendingDirectories = []client.Entry{{Type: client.TypeDirectory}}
+	}
+	writeRemaining := func() error { return writeDirectories(func(string) bool { return true }) }
+	for _, finish := range []func() error{writeRemaining, archive.Close, framed.Close, buffered.Flush} {
 		if err == nil {
 			err = finish()
 		}
