@@ -21,15 +21,20 @@ func (c *Connection) RefreshRegistry(ctx context.Context) error {
 }
 
 // WatchRegistry keeps the connection's Trust current until ctx ends.
-func (c *Connection) WatchRegistry(ctx context.Context) {
+func (c *Connection) WatchRegistry(ctx context.Context) { c.WatchRegistryAndReport(ctx, func() {}) }
+
+// WatchRegistryAndReport is WatchRegistry, and calls reportAttempt after each attempt at the first refresh.
+func (c *Connection) WatchRegistryAndReport(ctx context.Context, reportAttempt func()) {
 	var checks sync.WaitGroup
 	defer checks.Wait()
 	checks.Go(func() { c.runHistoryChecks(ctx) })
 	client := pb.NewMembershipClient(c)
 	// An upgraded agent gets another federation version with the same version of the registry.
 	for c.RefreshRegistry(ctx) != nil && ctx.Err() == nil {
+		reportAttempt()
 		_ = timing.Sleep(ctx, roundBackoff.MaxDelay)
 	}
+	reportAttempt()
 	for ctx.Err() == nil {
 		version := c.trust.GetRegistry().GetVersion()
 		registry, err := client.GetDirectory(ctx, &pb.GetDirectoryRequest{AfterVersion: version}, LongPoll)

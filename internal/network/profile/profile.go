@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/host"
@@ -25,6 +26,10 @@ import (
 )
 
 const settingsFile = "profile.toml"
+
+// refreshTimeout bounds how long Close waits for the first refresh of the registry. That was requested before any other
+// call, so its reply is about to arrive if another one has. Tests change it.
+var refreshTimeout = 250 * time.Millisecond
 
 // Settings is the content of profile.toml.
 type Settings struct {
@@ -49,6 +54,8 @@ type Profile struct {
 
 	cancel     context.CancelFunc
 	background sync.WaitGroup
+	// refreshed is closed once the first refresh of the registry has ended. It is nil for a profile from New.
+	refreshed chan struct{}
 }
 
 // GetDefaultDirectory returns the profile in the user's configuration directory.
@@ -133,8 +140,8 @@ func OpenOnHost(machine host.Host, directory string) (*Profile, error) {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	profile.cancel = cancel
-	profile.background.Go(func() { profile.Core.WatchRegistry(ctx) })
+	profile.cancel, profile.refreshed = cancel, make(chan struct{})
+	profile.background.Go(func() { profile.Core.WatchRegistryAndReport(ctx, sync.OnceFunc(func() { close(profile.refreshed) })) })
 	profile.background.Go(func() { profile.keepCertificateCurrent(ctx) })
 	return profile, nil
 }
@@ -152,8 +159,15 @@ func New(credentials *identity.Credentials, trust *identity.Trust, proxy transpo
 	}
 }
 
-// Close stops the background work and closes the connections.
+// Close stops the background work and closes the connections. If a node has answered, it first waits for the
+// registry, so that a short command also caches new addresses.
 func (p *Profile) Close() error {
+	if p.refreshed != nil && p.Dialer.Traffic.ReceivedBytes.Load() > 0 {
+		select {
+		case <-p.refreshed:
+		case <-time.After(refreshTimeout):
+		}
+	}
 	p.cancel()
 	p.background.Wait()
 	return p.Dialer.Close()
