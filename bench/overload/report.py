@@ -45,7 +45,7 @@ def get_quantile(values: Iterable[float], fraction: float) -> float:
 
 
 samples_by_machine = group_records(select_records("sample"), "machine")
-machine_rate = get_quantile((record["bytes_per_second"] for record in select_records("plain-tcp")), 0.5)
+machine_rates = {record["machine"]: record["bytes_per_second"] for record in select_records("plain-tcp")}
 site_rate = get_quantile((sum(record["bytes_per_second"] for record in site) for site in group_records(select_records("plain-tcp"), "site").values()), 0.5)
 
 
@@ -58,9 +58,10 @@ def compute_use(first: Record, last: Record) -> dict[str, float]:
     """Return the share of each resource that a machine used between two samples. A link's share has its packet headers."""
     seconds, ticks = last["start"] - first["start"], [new - old for old, new in zip(first["cpu"], last["cpu"])]
     return {
-        "uplink": (last["sent_bytes"] - first["sent_bytes"]) / seconds / machine_rate,
-        "downlink": (last["received_bytes"] - first["received_bytes"]) / seconds / machine_rate,
+        "uplink": (last["sent_bytes"] - first["sent_bytes"]) / seconds / machine_rates[first["machine"]],
+        "downlink": (last["received_bytes"] - first["received_bytes"]) / seconds / machine_rates[first["machine"]],
         "CPU": 1 - (ticks[3] + ticks[4]) / max(1, sum(ticks)),
+        "CPU stolen by the host": ticks[7] / max(1, sum(ticks)),
         "disk": max((new - old for old, new in zip(first["disk_busy_ms"], last["disk_busy_ms"])), default=0) / seconds / 1000,
     }
 
