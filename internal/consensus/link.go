@@ -28,9 +28,9 @@ const (
 
 var streamBackoff = retry.Backoff{MinDelay: 25 * time.Millisecond, MaxDelay: time.Second}
 
-// connectionNames gives the TCP connection of each lane. Access and durability share one, on which
-// HTTP/2 interleaves their streams.
-var connectionNames = [protocol.LaneCount]string{"raft-control", "raft-entries", "raft-entries", "raft-index"}
+// connectionNames gives the TCP connection of each lane. Lanes that shared one would wait for each other's bytes
+// in its send buffer.
+var connectionNames = [protocol.LaneCount]string{"raft-control", "raft-access", "raft-durability", "raft-index"}
 
 // link is the outbound side of the connection to another site's core.
 type link struct {

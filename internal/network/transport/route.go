@@ -68,8 +68,13 @@ func (d *Dialer) dialTLS(ctx context.Context, target Target, protocol string) (*
 	defer cancel()
 	defer context.AfterFunc(current.ctx, cancel)()
 	connection, err := d.dialAddress(ctx, d.ResolveTarget(target), protocol, current.relaySite)
-	if err == nil {
-		connection.leaveRoute = context.AfterFunc(current.ctx, func() { _ = connection.socket.Close() })
+	if err != nil {
+		return nil, err
 	}
-	return connection, err
+	if protocol == protocolRPC && d.credentials != nil && d.credentials.GetPrincipal().Role == principal.RoleCore {
+		algorithm, setAlgorithm := getCongestionControl(connection.socket.original)
+		connection.socket.Conn = newLossTolerantConnection(connection.socket.Conn, algorithm, setAlgorithm)
+	}
+	connection.leaveRoute = context.AfterFunc(current.ctx, func() { _ = connection.socket.Close() })
+	return connection, nil
 }
