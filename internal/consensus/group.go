@@ -14,6 +14,9 @@ import (
 	"github.com/fedstore/fedstore/internal/consensus/raftstore"
 )
 
+// slowApplyDuration is far above the time that a task of a replica that keeps up takes.
+const slowApplyDuration = 250 * time.Millisecond
+
 // groupState is what the goroutines of a node share about one group.
 type groupState struct {
 	node                 *Node
@@ -32,6 +35,8 @@ type groupState struct {
 	appliedIndex atomic.Uint64
 	// appliedAt is when appliedIndex last advanced, as a time.Duration since the start of the node.
 	appliedAt atomic.Int64
+	// applyStartedAt is when the running apply task began, in the same unit, or 0.
+	applyStartedAt atomic.Int64
 	// leaderLostAt is when the node last ceased to know a leader, in the same unit.
 	leaderLostAt atomic.Int64
 	// publishedState is stored before appliedIndex. It is nil while the group has no state.
@@ -110,9 +115,11 @@ func (g *groupState) runApplyTasks(tasks []protocol.ApplyTask) error {
 		for _, merged := range tasks[:count] {
 			task.Entries = append(task.Entries, merged.Entries...)
 		}
+		g.applyStartedAt.Store(int64(time.Since(g.node.startedAt)))
 		g.applyMutex.Lock()
 		state, outcomes, err := run(task)
 		g.applyMutex.Unlock()
+		g.applyStartedAt.Store(0)
 		if err != nil {
 			return err
 		}

@@ -253,13 +253,15 @@ func (n *Node) runLoop(ctx context.Context) error {
 	event := func() { n.applyRegistry(ctx) }
 	var wakeAt, peersPublishedAt time.Duration
 	for {
+		// An envelope that arrives after now would yield too short a round trip.
+		queuedEventCount := len(n.events)
 		now := time.Now()
 		elapsed := now.Sub(n.startedAt)
 		n.replica.SetMirrorCount(n.GetMirrorCount())
 		n.replica.SetDissenting(n.isDiverged.Load())
 		n.replica.AdvanceTime(elapsed, now.UnixNano())
 		event()
-		for range len(n.events) {
+		for range queuedEventCount {
 			(<-n.events)()
 		}
 		if n.rollback != nil {

@@ -122,6 +122,23 @@ func (n *Node) GetLag(group raftgroup.ID) time.Duration {
 	return time.Since(n.startedAt) - behindSince
 }
 
+// GetLinkDelay returns the most that queues and retransmissions have recently added to a round trip to the leader of
+// group. It returns 0 if group has another reason to lag: bulk entries, a snapshot, or a slow apply task.
+func (n *Node) GetLinkDelay(group raftgroup.ID) time.Duration {
+	g, peers := n.groups[group], n.peers.Load()
+	status, applyStartedAt := g.getStatus(), time.Duration(g.applyStartedAt.Load())
+	isApplySlow := applyStartedAt != 0 && time.Since(n.startedAt)-applyStartedAt > slowApplyDuration
+	if peers == nil || isApplySlow || status.IsReceivingBulk || g.isReceiving.Load() {
+		return 0
+	}
+	for _, peer := range *peers {
+		if peer.SiteID == protocol.GetSiteID(status.LeaderID) {
+			return peer.ExcessDelay
+		}
+	}
+	return 0
+}
+
 // GetMirrorCount returns the number of disks that currently hold this node's log and state.
 func (n *Node) GetMirrorCount() int { return n.store.Mirror.GetMemberCount() }
 

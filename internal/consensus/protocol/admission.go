@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -93,7 +94,7 @@ func (g *group) getBacklogBytes(previousIndex uint64) int {
 
 // getWindowHeartbeats estimates a commit's latency without the time for its transmission, which grows with the window.
 func (r *Replica) getWindowHeartbeats() int {
-	latency := r.quorumRoundTrip%lowBandwidthPenalty + r.syncDuration
+	latency := r.findMajorityRoundTrip(func(p *peer) time.Duration { return p.roundTrip }) + r.syncDuration
 	return min(max(int(windowLatencyCount*latency/(heartbeatTicks*TickInterval))+1, minWindowHeartbeats), maxWindowHeartbeats)
 }
 

@@ -17,6 +17,8 @@ const (
 	roundTripMargin = 15 * time.Millisecond
 	// lowBandwidthPenalty makes a voter with a low-bandwidth link count as poorly connected.
 	lowBandwidthPenalty = time.Second
+	// A voter leads at most maxLedPercent of the groups, or minLedLimit, if there are enough voters.
+	maxLedPercent, minLedLimit = 30, 3
 	// maxLeaderlessTicks exceeds the time of an election.
 	maxLeaderlessTicks = 10 * pingTicks
 )
@@ -44,8 +46,27 @@ func (r *Replica) transferAllGroups() {
 	}
 }
 
-// measureQuorumRoundTrip returns the round trip within which this replica reaches a majority of
-// the access group's voters, or 0 if it should not lead.
+// findMajorityRoundTrip returns the round trip within which this replica reaches a majority of the access group's
+// voters, or 0 if it reaches none.
+func (r *Replica) findMajorityRoundTrip(getRoundTrip func(*peer) time.Duration) time.Duration {
+	voters := r.groups[0].getVoterSet().GetVoters()
+	roundTrips := make([]time.Duration, 0, 8)
+	for _, id := range voters {
+		if p := r.getMember(id); id == r.options.RaftID {
+			roundTrips = append(roundTrips, time.Microsecond)
+		} else if p.isActive() && p.roundTrip > 0 {
+			roundTrips = append(roundTrips, getRoundTrip(p))
+		}
+	}
+	if len(roundTrips) < getMajority(len(voters)) {
+		return 0
+	}
+	slices.Sort(roundTrips)
+	return roundTrips[getMajority(len(voters))-1]
+}
+
+// measureQuorumRoundTrip returns the value by which leaders are placed, or 0 if this replica should not lead. It
+// omits the time in queues, which moves between sites faster than leaders could follow.
 func (r *Replica) measureQuorumRoundTrip() time.Duration {
 	if !slices.Contains(r.targetVoters, r.siteID) || slices.ContainsFunc(r.groups, func(g *group) bool { return g.recovery.isActive }) {
 		return 0
@@ -53,28 +74,28 @@ func (r *Replica) measureQuorumRoundTrip() time.Duration {
 	if r.isStalled() || r.lacksAccessLeader() {
 		return 0
 	}
-	voters := r.groups[0].getVoterSet().GetVoters()
-	var roundTrips []time.Duration
-	for _, id := range voters {
-		if p := r.getMember(id); id == r.options.RaftID {
-			roundTrips = append(roundTrips, time.Microsecond)
-		} else if p.isActive() && p.roundTrip > 0 {
-			roundTrips = append(roundTrips, p.roundTrip)
-		}
+	roundTrip := r.findMajorityRoundTrip(func(p *peer) time.Duration { return p.delay.getBase() })
+	if roundTrip != 0 && (r.isUnfitToLead() || r.isCongested()) {
+		return lowBandwidthPenalty + roundTrip
 	}
-	if len(roundTrips) < getMajority(len(voters)) {
-		return 0
+	return roundTrip
+}
+
+func (r *Replica) isUnfitToLead() bool { return r.isLowBandwidth || r.isDiverged || r.isClockWrong() }
+
+// getLedLimit returns the most groups that one of voterCount voters may lead after a handover by this replica.
+func (r *Replica) getLedLimit(voterCount int) int {
+	limit := max((len(r.groups)*maxLedPercent+99)/100, minLedLimit)
+	if r.isUnfitToLead() || voterCount*limit < len(r.groups) {
+		return len(r.groups)
 	}
-	slices.Sort(roundTrips)
-	if r.isLowBandwidth || r.isCongested() || r.isDiverged || r.isClockWrong() {
-		return lowBandwidthPenalty + roundTrips[getMajority(len(voters))-1]
-	}
-	return roundTrips[getMajority(len(voters))-1]
+	return limit
 }
 
 // balanceLeaders hands at most one group to a well-connected voter: one that leads at least two
 // groups fewer, or any if this replica is poorly connected. The gap between the two thresholds on
-// the round trip keeps groups from moving back.
+// the round trip keeps groups from moving back. No voter gets more than the limit, and a replica
+// that exceeds the limit, or is congested, also considers poorly connected voters.
 func (r *Replica) balanceLeaders() {
 	if r.lacksAccessLeader() {
 		r.transferAllGroups()
@@ -95,15 +116,32 @@ func (r *Replica) balanceLeaders() {
 	for _, p := range candidates {
 		best = min(best, p.quorumRoundTrip)
 	}
-	isPoorlyConnected := r.quorumRoundTrip > 2*best+2*roundTripMargin
+	isPoorlyConnected, limit := r.quorumRoundTrip > 2*best+2*roundTripMargin, r.getLedLimit(len(candidates)+1)
+	// getExcessRoundTrip is 0 for a well-connected voter.
+	getExcessRoundTrip := func(p *peer) time.Duration { return max(p.quorumRoundTrip-(best*3/2+roundTripMargin), 0) }
+	getLedCount := func(p *peer) int { return ledCounts[p.boot.GetRaftId()] }
 	candidates = slices.DeleteFunc(candidates, func(p *peer) bool {
-		return p.quorumRoundTrip > best*3/2+roundTripMargin || !isPoorlyConnected && ledCounts[p.boot.GetRaftId()]+2 > ownCount
+		switch {
+		case getLedCount(p) >= limit:
+			return true
+		case getExcessRoundTrip(p) > 0:
+			return p.quorumRoundTrip >= lowBandwidthPenalty || ownCount <= limit && !r.isCongested()
+		default:
+			return !isPoorlyConnected && getLedCount(p)+2 > ownCount
+		}
 	})
 	// Random ties keep leaders that decide at the same time from choosing the same voter.
 	r.options.Random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
-	slices.SortStableFunc(candidates, func(a, b *peer) int { return ledCounts[a.boot.GetRaftId()] - ledCounts[b.boot.GetRaftId()] })
+	slices.SortStableFunc(candidates, func(a, b *peer) int {
+		return cmp.Or(cmp.Compare(getExcessRoundTrip(a), getExcessRoundTrip(b)), getLedCount(a)-getLedCount(b))
+	})
+	// Every command waits for access and durability, so those go to, or stay at, the better-connected voter.
+	groups := slices.Clone(r.groups)
+	if !isPoorlyConnected || r.isCongested() {
+		slices.Reverse(groups)
+	}
 	for _, p := range candidates {
-		for _, g := range slices.Backward(r.groups) {
+		for _, g := range groups {
 			id := p.boot.GetRaftId()
 			if g.isLeader() && g.leadership.stableHeartbeats >= minStableHeartbeats && slices.Contains(g.getVoterSet().GetVoters(), id) && g.isCaughtUp(id) {
 				g.transferLeadership(id)

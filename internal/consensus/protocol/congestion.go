@@ -65,6 +65,7 @@ func (g *group) tickRaft() {
 // falls behind forwards its lookups without waiting for the read of the next ping tick.
 func (g *group) measureLagUnderLoad() {
 	isBulk := g.log.recentBytes >= minBulkBytes && GetLane(g.id) == IndexLane && !g.isLeader()
+	g.averageAppendedBytes += (g.log.recentBytes - g.averageAppendedBytes) / caughtUpHeartbeats
 	g.log.recentBytes = 0
 	if !isBulk {
 		return
@@ -72,7 +73,7 @@ func (g *group) measureLagUnderLoad() {
 	if !g.reads.isAwaited() {
 		g.replica.StartRead(g.id)
 	}
-	if g.pulling.laggingPings > 0 && isVoter(g.getVoterSet(), g.replica.options.RaftID) {
+	if g.pulling.laggingPings > 0 && g.averageAppendedBytes >= minBulkBytes && isVoter(g.getVoterSet(), g.replica.options.RaftID) {
 		g.markCongested(followerCongestionTicks)
 	}
 }

@@ -109,6 +109,8 @@ type Status struct {
 	ConfirmedAt time.Duration
 	// BehindSince is when the replica learned of the oldest read index that it has not applied, or 0.
 	BehindSince time.Duration
+	// IsReceivingBulk states that entries arrive at a rate that a link may not carry, as in a rescan.
+	IsReceivingBulk bool
 }
 
 // RecoveryStatus names the sites that a restarted replica may be waiting for.
@@ -123,6 +125,8 @@ type RecoveryStatus struct {
 type PeerStatus struct {
 	SiteID             uint32
 	HeardAt, RoundTrip time.Duration
+	// ExcessDelay is the most that queues and retransmissions have recently added to a round trip.
+	ExcessDelay time.Duration
 	// AnsweredAt is when it last showed that it hears this core too, or 0.
 	AnsweredAt  time.Duration
 	MirrorCount int

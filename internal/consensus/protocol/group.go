@@ -57,6 +57,8 @@ type group struct {
 	feeds      []*feed
 	// hasUnsyncedWrite states that the latest write skipped its sync.
 	hasUnsyncedWrite bool
+	// averageAppendedBytes is the moving average of log.recentBytes, over about a second.
+	averageAppendedBytes int
 }
 
 func newGroup(r *Replica, id uint32, stored StoredGroup) (*group, error) {
@@ -101,6 +103,7 @@ func (g *group) getStatus() Status {
 		IsRecovering: g.recovery.isActive, Membership: g.applied.GetMembership(), ConfirmedAt: g.reads.confirmedAt,
 	}
 	status.Recovery, status.Conflict = g.describeRecovery(), g.conflict
+	status.IsReceivingBulk = g.averageAppendedBytes >= minBulkBytes
 	if len(g.reads.confirmations) > 0 {
 		status.BehindSince = g.reads.confirmations[0].finishedAt
 	}

@@ -27,6 +27,7 @@ type peer struct {
 	echoNanos                           int64 // the peer's clock in its last control envelope
 	echoReceivedAt                      time.Duration
 	clock                               peerClock
+	delay                               pathDelay
 	// answeredAt is when the peer last echoed a new reading of this clock, which was lastEchoNanos.
 	answeredAt    time.Duration
 	lastEchoNanos int64
@@ -126,6 +127,7 @@ func (r *Replica) GetPeers() []PeerStatus {
 	statuses := make([]PeerStatus, len(r.peers))
 	for i, p := range r.peers {
 		statuses[i] = PeerStatus{SiteID: p.siteID, HeardAt: p.heardAt, RoundTrip: p.roundTrip, MirrorCount: int(p.mirrorCount)}
+		statuses[i].ExcessDelay = p.delay.excess
 		statuses[i].AnsweredAt, statuses[i].RaftID, statuses[i].StallDuration = p.answeredAt, p.boot.GetRaftId(), p.stallDuration
 		statuses[i].HasOtherLineage, statuses[i].HasLaterLineage = p.hasOtherLineage, p.hasLaterLineage
 	}
@@ -204,6 +206,7 @@ func (p *peer) recordPing(envelope *pb.RaftEnvelope, now time.Duration) {
 	}
 	// The estimate falls at once and rises slowly, because queueing only adds to a sample.
 	sample := max(now-time.Duration(envelope.GetEchoNs()+envelope.GetEchoDelayNs()), time.Microsecond)
+	p.delay.addSample(sample, now)
 	if p.roundTrip == 0 || sample < p.roundTrip {
 		p.roundTrip = sample
 	} else {
