@@ -25,17 +25,27 @@ type learnerFixture struct {
 	*Fixture
 	Voter     *Fixture
 	VoterCore *transporttest.Server
+	// Link carries the voter's connections to the learner.
+	Link *transporttest.LinkProxy
 	// pauses block the learner's machines, by group, while they are locked.
 	pauses []sync.RWMutex
 }
 
-func NewLearnerFixture(t *testing.T) *learnerFixture {
+func NewLearnerFixture(t *testing.T) *learnerFixture { return newLearnerFixture(t, false) }
+
+// NewProxiedLearnerFixture also sets Link.
+func NewProxiedLearnerFixture(t *testing.T) *learnerFixture { return newLearnerFixture(t, true) }
+
+func newLearnerFixture(t *testing.T, hasProxy bool) *learnerFixture {
 	siteNames := []string{consensustest.Site, "site02"}
 	federation := transporttest.NewFederation(t, siteNames...)
 	l := &learnerFixture{pauses: make([]sync.RWMutex, len(NewMachines()))}
 	var cores []*transporttest.Server
 	for _, site := range siteNames {
 		cores = append(cores, federation.NewServer(principal.Principal{Site: site, Role: principal.RoleCore, Name: "core"}))
+	}
+	if hasProxy {
+		l.Link = federation.NewLinkProxy(cores[1])
 	}
 	registry := proto.CloneOf(federation.Trust.GetRegistry())
 	registry.Voters = siteNames[:1]

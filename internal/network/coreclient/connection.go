@@ -123,6 +123,8 @@ type failover struct {
 	connection *Connection
 	tried      []*endpoint // in this round
 	roundIndex int
+	// ignoresPenalties is for lookups, which a core answers from its replica while its other calls fail.
+	ignoresPenalties bool
 	// cause is the first error of a core that answered, or else the first error.
 	cause           error
 	isCauseAnswered bool
@@ -138,7 +140,11 @@ func (f *failover) selectEndpoint(ctx context.Context) (*endpoint, error) {
 			if slices.Contains(f.tried, candidate) {
 				continue
 			}
-			if severity := candidate.getSeverity(); best == nil || severity < bestSeverity {
+			severity := candidate.getSeverity()
+			if f.ignoresPenalties && severity != peerhealth.Unreachable {
+				severity = peerhealth.Healthy
+			}
+			if best == nil || severity < bestSeverity {
 				best, bestSeverity = candidate, severity
 			}
 			if bestSeverity == peerhealth.Healthy {
@@ -221,10 +227,10 @@ func (c *Connection) Invoke(ctx context.Context, method string, request, reply a
 	}
 }
 
-// DialLookups opens a lookup connection to the best core. It is closed when that core stops
+// DialLookups opens a lookup connection to the first reachable core. It is closed when that core stops
 // answering health checks, or when ctx ends, which it must.
 func (c *Connection) DialLookups(ctx context.Context) (*transport.LookupConnection, error) {
-	attempt, err := (&failover{connection: c}).beginAttempt(ctx, nil)
+	attempt, err := (&failover{connection: c, ignoresPenalties: true}).beginAttempt(ctx, nil)
 	if err != nil {
 		return nil, err
 	}

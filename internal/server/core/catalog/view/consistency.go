@@ -32,6 +32,12 @@ const (
 	// maxCatchUpWait is how long a request waits for the local replica before it is forwarded. It
 	// is two of the longest round trips, which is about what forwarding costs.
 	maxCatchUpWait = 300 * time.Millisecond
+	// A forwarded request crosses the link that delays the entries. So both limits grow by linkDelayFactor times that
+	// link's delay, which covers two hops with a few retransmissions, and by at most maxLinkAllowance.
+	linkDelayFactor  = 16
+	maxLinkAllowance = 4 * time.Second
+	// leaderAvoidanceDuration is how long lookups stay local after a congested link has carried none in time.
+	leaderAvoidanceDuration = 10 * time.Second
 	// MaxConsensusWait bounds a wait that forwarding cannot shorten. It spans an election.
 	MaxConsensusWait = 10 * time.Second
 )
@@ -46,6 +52,24 @@ type lagState struct {
 	// leaderReplyCount counts the replies that came from the group's leader. The local replica is
 	// known to be as new as the first coveredReplyCount of them.
 	leaderReplyCount, coveredReplyCount atomic.Uint64
+	// timeout is the last forwarded lookup that exceeded maxLeaderSilence on a congested link, or nil.
+	timeout atomic.Pointer[leaderTimeout]
+}
+
+type leaderTimeout struct {
+	leader string
+	time   time.Time
+}
+
+// isAvoided reports whether leader has recently failed to answer a lookup in time. More lookups would add to its backlog.
+func (s *lagState) isAvoided(leader string) bool {
+	timeout := s.timeout.Load()
+	return timeout != nil && timeout.leader == leader && time.Since(timeout.time) < leaderAvoidanceDuration
+}
+
+// getLinkAllowance returns the lag of group that a congested link to its leader explains.
+func (c *Core) getLinkAllowance(group raftgroup.ID) time.Duration {
+	return min(linkDelayFactor*c.Replica.GetLinkDelay(group), maxLinkAllowance)
 }
 
 // Request is the state of one call. It is not safe for concurrent use.
@@ -142,13 +166,14 @@ func (r *Request) findRemoteLeader(group raftgroup.ID) string {
 // again once it is as new as the leader's replies, so that a file that was shown does not vanish.
 func (r *Request) PreferLeader(ctx context.Context, shards []raftgroup.ID) error {
 	for _, group := range shards {
-		state, isBehind := &r.lagStates[group], r.Replica.GetLag(group) > maxShardLag
+		state, lag := &r.lagStates[group], r.Replica.GetLag(group)
+		isBehind := lag > maxShardLag && lag > maxShardLag+r.getLinkAllowance(group)
 		replyCount := state.leaderReplyCount.Load()
 		if !isBehind && state.coveredReplyCount.Load() == replyCount || slices.Contains(r.ConfirmedGroups, group) {
 			continue
 		}
 		leader := r.findRemoteLeader(group)
-		if leader == "" || time.Since(r.Replica.GetPeers()[leader].LastHeard) >= maxLeaderSilence {
+		if leader == "" || state.isAvoided(leader) || time.Since(r.Replica.GetPeers()[leader].LastHeard) >= maxLeaderSilence {
 			continue
 		}
 		if !isBehind {
@@ -168,8 +193,8 @@ func (c *Core) isLagging(group raftgroup.ID) bool {
 	return c.Replica.GetAppliedIndex(group) < c.lagStates[group].missedIndex.Load()
 }
 
-// WaitAppliedWithTimeout reports whether logIndex is applied within maxCatchUpWait. It does not wait for a
-// group that is known to lag.
+// WaitAppliedWithTimeout reports whether logIndex is applied within maxCatchUpWait, or the link's allowance if that is
+// longer. It does not wait for a group that is known to lag.
 func (r *Request) WaitAppliedWithTimeout(ctx context.Context, group raftgroup.ID, logIndex uint64) bool {
 	if r.Replica.GetAppliedIndex(group) >= logIndex {
 		return true
@@ -177,9 +202,15 @@ func (r *Request) WaitAppliedWithTimeout(ctx context.Context, group raftgroup.ID
 	if r.MustNotWait || r.isLagging(group) {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxCatchUpWait)
-	defer cancel()
-	return r.Replica.WaitApplied(ctx, group, logIndex) == nil
+	for startTime := time.Now(); ; {
+		intervalCtx, cancel := context.WithTimeout(ctx, maxCatchUpWait)
+		err := r.Replica.WaitApplied(intervalCtx, group, logIndex)
+		hasTimedOut := intervalCtx.Err() != nil && ctx.Err() == nil
+		cancel()
+		if err == nil || !hasTimedOut || time.Since(startTime) >= r.getLinkAllowance(group) {
+			return err == nil
+		}
+	}
 }
 
 // isTooStale reports whether group may serve no lookup. While another group is current, the site is not

@@ -84,7 +84,12 @@ func (r *Request) beginForwarding(ctx context.Context, lagging *laggingError) (_
 	}
 	// The end of the incoming call releases the context.
 	ctx, cancel := context.WithCancel(ctx)
-	return ctx, time.AfterFunc(maxLeaderSilence, cancel).Stop
+	return ctx, time.AfterFunc(maxLeaderSilence, func() {
+		if r.getLinkAllowance(lagging.group) == maxLinkAllowance {
+			r.lagStates[lagging.group].timeout.Store(&leaderTimeout{lagging.leader, time.Now()})
+		}
+		cancel()
+	}).Stop
 }
 
 // ServeUnary answers a call from one of roles with serve, or with forward if the replica lags.
