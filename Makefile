@@ -33,11 +33,13 @@ dist: ## Build static release archives, with checksums, in dist/
 	done
 	cd dist && sha256sum *.tar.gz > SHA256SUMS
 
+# The package tests take no slots of simtest.AcquireSlots, so they end before the first federation starts.
 test: ## Run all tests, including those on federations of real processes
 	go build -o bin/fedstore-test ./cmd/fedstore
 	: > $(DURATIONS)
-	FEDSTORE_TEST_BINARY=$${FEDSTORE_TEST_BINARY:-$(CURDIR)/bin/fedstore-test} FEDSTORE_TEST_DURATIONS=$(DURATIONS) \
-		go test -count=1 -timeout 120m ./...
+	export FEDSTORE_TEST_BINARY=$${FEDSTORE_TEST_BINARY:-$(CURDIR)/bin/fedstore-test} FEDSTORE_TEST_DURATIONS=$(DURATIONS); \
+		go test -count=1 -timeout 120m $$(go list ./... | grep -v /fedstore/test/); package_exit_code=$$?; \
+		go test -count=1 -timeout 120m ./test/... && exit $$package_exit_code
 	@echo "The slowest tests of $(DURATIONS):"; sort -rn $(DURATIONS) | sed 10q
 
 test-short: ## Run the package tests with fewer seeds, and one main job on real processes

@@ -52,7 +52,8 @@ func runBubble(t *testing.T, test func(*testing.T)) {
 func runChild(t *testing.T) {
 	t.Helper()
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
-	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+pattern, "-test.v")
+	// A delay changes nothing in virtual time, so the child yields to the federations that have real timeouts.
+	child := exec.CommandContext(t.Context(), "nice", "-n", "10", os.Args[0], "-test.run="+pattern, "-test.v")
 	if deadline, found := t.Deadline(); found {
 		child.Args = append(child.Args, "-test.timeout="+(time.Until(deadline)*9/10).String())
 	}

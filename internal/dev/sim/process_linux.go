@@ -18,11 +18,12 @@ const clockTick = 10 * time.Millisecond
 var pauseSignal, resumeSignal os.Signal = syscall.SIGSTOP, syscall.SIGCONT
 
 func (f *Federation) getProcessAttributes() *syscall.SysProcAttr {
-	attributes := &syscall.SysProcAttr{Setsid: true}
 	if f.Attached {
-		attributes.Pdeathsig = syscall.SIGKILL
+		// Linux divides the CPUs among sessions first (autogroup). In a session of its own, each node would outweigh
+		// all commands of the caller together.
+		return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	}
-	return attributes
+	return &syscall.SysProcAttr{Setsid: true}
 }
 
 // getProcessInfo reads /proc/PID/stat. A zombie counts as running until its last thread has ended

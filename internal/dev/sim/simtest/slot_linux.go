@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// slotsPerCPU keeps concurrent federations from starving each other: one of five sites uses about one CPU.
-	slotsPerCPU      = 4
+	// slotsPerCPU keeps concurrent federations from starving each other: one of five sites uses 1.2 CPUs on average, so
+	// a quarter of the CPUs is left for bursts.
+	slotsPerCPU      = 3
 	slotPollInterval = 100 * time.Millisecond
 )
 

@@ -1,0 +1,15 @@
+# The load of the test suite
+
+**Problem.** `make test` held 32 cores at a load average of several hundred, and a command with `--timeout 2s` sometimes did not get
+through one round of requests ([one such failure](../bugs/fetch/timeout_hides_lost_copy.md)). About 40 tests on real processes have timeouts of up to 6 s.
+
+| Cause | Change |
+|---|---|
+| Each node had its own session. With `kernel.sched_autogroup_enabled`, Linux divides the CPUs among sessions first, so each of about 500 nodes weighed as much as all tests, commands and compilers together | Nodes that end with their caller get a process group, and stay in its session |
+| The slots admitted 25 federations of five sites. One test used 11 to 15 s of CPU time in 11 s, so they alone filled the machine | 19 are admitted |
+| The tests of about 190 packages take no slots, and ran beside the first federations, which were starting all at once | They end first |
+| Federations in virtual time never wait, and competed with those that have real timeouts | They run with `nice -n 10` |
+
+`GOMAXPROCS=4` for the nodes was tried and not kept: that test used 11.4 and 13.9 s of CPU time with it, and 12.2 and 15.1 s without.
+
+The first cause follows from the scheduler's rules. The changes were not measured one by one.
