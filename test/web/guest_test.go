@@ -50,7 +50,7 @@ func (g guestLink) getPath(t *testing.T, path string, headers ...string) reply {
 func (g guestLink) runWget(t *testing.T, filterOption, filterPattern string) (outputDirectory string) {
 	outputDirectory = t.TempDir()
 	output, err := exec.Command(findProgram(t, "wget"), "--no-config", "--no-proxy", "-q", "-r", "-nH", "--cut-dirs=3", "--ca-certificate", g.CAFile,
-		filterOption, filterPattern, "-P", outputDirectory, g.URL+"/").CombinedOutput()
+		filterOption, filterPattern, "-P", outputDirectory, g.URL).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return outputDirectory
 }
@@ -82,22 +82,29 @@ func TestGuestReadsOneTagAndLearnsNoOtherName(t *testing.T) {
 	require.Contains(t, string(guest.getPath(t, "/files/data/many").body), "?after=data%2Fmany%2F499")
 	require.Equal(t, 20, strings.Count(string(guest.getPath(t, "/files/data/many/?after=data%2Fmany%2F499").body), "<tr><td>"))
 
-	t.Run("wget", func(t *testing.T) {
-		outputDirectory := guest.runWget(t, "--reject-regex", "many/[0-4]")
-		for _, path := range []string{"1/2/3/4/5/6/7/deep", "<b>?#% ü.txt", "index.html", "1/2/index.html", "large", "many/519"} {
-			actual, err := os.ReadFile(filepath.Join(outputDirectory, "data", path))
-			require.NoError(t, err)
-			require.True(t, bytes.Equal(files[path], actual), "%s is %.200q", path, actual)
-		}
-		require.NoError(t, filepath.WalkDir(outputDirectory, func(savedPath string, entry fs.DirEntry, err error) error {
-			content, _ := os.ReadFile(savedPath) // A directory has none.
-			require.NotContains(t, savedPath+string(content), path.Base(guest.URL), "%s has the secret", savedPath)
-			if name, isData := strings.CutPrefix(savedPath, outputDirectory+"/data/"); isData && !entry.IsDir() {
-				require.Contains(t, files, name, "a page was saved among the files")
+	for _, suffix := range []string{"", "/"} {
+		t.Run(fmt.Sprint("wget with a final slash: ", suffix != ""), func(t *testing.T) {
+			link, secret := guest, path.Base(guest.URL)
+			link.URL += suffix
+			outputDirectory := link.runWget(t, "--reject-regex", "many/[0-4]")
+			for _, path := range []string{"1/2/3/4/5/6/7/deep", "<b>?#% ü.txt", "index.html", "1/2/index.html", "large", "many/519"} {
+				actual, err := os.ReadFile(filepath.Join(outputDirectory, "data", path))
+				require.NoError(t, err)
+				require.True(t, bytes.Equal(files[path], actual), "%s is %.200q", path, actual)
 			}
-			return err
-		}))
-	})
+			if suffix == "" { // wget names the first page after the last component of the URL.
+				require.NoError(t, os.Remove(filepath.Join(outputDirectory, secret)))
+			}
+			require.NoError(t, filepath.WalkDir(outputDirectory, func(savedPath string, entry fs.DirEntry, err error) error {
+				content, _ := os.ReadFile(savedPath) // A directory has none.
+				require.NotContains(t, savedPath+string(content), secret, "%s has the secret", savedPath)
+				if name, isData := strings.CutPrefix(savedPath, outputDirectory+"/data/"); isData && !entry.IsDir() {
+					require.Contains(t, files, name, "a page was saved among the files")
+				}
+				return err
+			}))
+		})
+	}
 
 	unknown := guestLink{URL: guest.URL + "x", http: guest.http}.getPath(t, "")
 	require.Equal(t, http.StatusNotFound, unknown.status)

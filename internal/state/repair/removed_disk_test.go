@@ -80,14 +80,21 @@ func TestOnlyTargetGetsASecondGroupOnlyAfterAnErasureOrWithoutMargin(t *testing.
 		// A second removed disk with a fragment of group 0 prevents the exchange.
 		holder := f.getGroup(0)
 		f.removeDetachedDisk(holder)
+		lostSite := f.getGroup(1).Site
 		f.setHolderState(f.getGroup(1), lost)
 		f.runRepairs(10)
 		require.NotEqual(t, site, f.getGroup(1).Site)
 		require.Contains(t, f.scheduler.ListWarnings()[0].Message, "--erased")
+		require.EqualValues(t, 1, f.countStripes().Degraded)
 		if !isErased {
 			f.setHolderState(f.getGroup(2), lost)
-			f.runRepairs(3)
-			require.Contains(t, []string{f.getGroup(1).Site, f.getGroup(2).Site}, site)
+			f.runRepairs(10)
+			require.NotEqual(t, f.getGroup(1).Site == site, f.getGroup(2).Site == site, "exactly one of the lost groups is rebuilt")
+			counts := f.countStripes()
+			require.EqualValues(t, 1, counts.Degraded, "the other has no site")
+			require.Zero(t, counts.Unreadable)
+			f.setHolderState(&pb.Group{Site: lostSite}, up)
+			f.requireRepaired()
 			continue
 		}
 		command, err := stripestate.PlanErasureConfirmation(f.Reader, f.loadTable().GetSite(holder.Site), holder.Fragments[0].DiskId)
