@@ -136,6 +136,7 @@ names a Go test. The scripts of open bugs are in `test/knownissues`; those of la
 - [The code and the fragment files](decisions/erasure-code-and-fragments.md)
 - [The cost of small incompressible files](decisions/small-files.md)
 - [The fetch pipeline](decisions/fetch-pipeline.md)
+- [The load of the test suite](decisions/test-load.md)
 - [The output directory](decisions/output-directory.md)
 - [The packages of the catalog](decisions/catalog-packages.md)
 - [The packages of the store](decisions/store-packages.md)
