@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	serverIdleTimeout = 2 * clientIdleTimeout
+	// serverIdleTimeout lets every client close first. Those of earlier releases do so after 90 s.
+	serverIdleTimeout = 3 * time.Minute
 	// helloTimeout bounds the first message of a subflow.
 	helloTimeout = 30 * time.Second
 	// A client without valid credentials can open enough streams to receive its refusals, and hold as much memory as in one socket.

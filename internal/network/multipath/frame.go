@@ -20,6 +20,8 @@ const (
 	// exceeds a fast retransmission, or if it is maxRoundTripCount late. resendSlack is added to both.
 	stallRoundTripCount, maxRoundTripCount = 2, 6
 	resendSlack                            = 50 * time.Millisecond
+	// On a congested path, retransmission timeouts are common, and TCP gets congestedResendDelay more for them.
+	congestedResendDelay = time.Second
 )
 
 // chunk holds written bytes of a stream. Its references are its stream, each unacknowledged frame and each frame that a
@@ -115,6 +117,9 @@ func (s *session) discardChunks(stream *Stream) {
 // that the receiver could have reported. It requires s.mutex.
 func (s *session) findOverdueFrames(arrivedTime int64) {
 	roundTrip := s.controller.roundTrip + s.controller.queueDelay
+	if s.isCongested(time.Now()) {
+		arrivedTime -= congestedResendDelay.Microseconds()
+	}
 	stallLimit := arrivedTime - (stallRoundTripCount*roundTrip + resendSlack).Microseconds()
 	lateLimit := arrivedTime - (maxRoundTripCount*roundTrip + resendSlack).Microseconds()
 	var stalled []*subflow

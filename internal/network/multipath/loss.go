@@ -16,6 +16,8 @@ const (
 	minOverflowLossCount, minOverflowDelay = 2, 4 * time.Millisecond
 	// A queue that has reached deepQueueDelay in the last deepQueueLifetime leaves the controller time to yield before it overflows.
 	deepQueueDelay, deepQueueLifetime = 20 * time.Millisecond, 10 * time.Second
+	// The queue of a congested path also has short moments. congestionLifetime bridges them.
+	congestionLifetime = time.Second
 	// A path is clean if at most maxRandomLossFraction of the round trips without such a queue have a loss. That
 	// fraction is an average over about randomLossRoundCount of them.
 	maxRandomLossFraction, randomLossRoundCount = 0.03, 64
@@ -48,6 +50,11 @@ func (h *lossHistory) addQueueDelay(now time.Time, delay time.Duration) {
 	if delay >= deepQueueDelay {
 		h.deepQueueTime = now
 	}
+}
+
+// isCongested reports whether the queue has just been deep.
+func (h *lossHistory) isCongested(now time.Time) bool {
+	return now.Sub(h.deepQueueTime) < congestionLifetime
 }
 
 // endRound reports whether a queue has overflowed on a clean path. A loss is reported one round trip after its cause.

@@ -32,7 +32,7 @@ const (
 	kindHello = iota
 	// kindFrame: size bytes follow, which belong at offset of stream id, and were sent at time. It opens all streams up to id.
 	kindFrame
-	// kindProbe was sent at time.
+	// kindProbe was sent at time. The next follows after about size microseconds, unless that is 0.
 	kindProbe
 	// kindAcknowledgement: size further bytes have arrived on subflow id, the last of them after a delay of time.
 	// offset is their lossReport.

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// clientIdleTimeout is shorter than the server's, so that the client closes first.
-	clientIdleTimeout = 90 * time.Second
+	// clientIdleTimeout is short, because a site can have hundreds of agents with a session to each store. A new session
+	// costs two round trips, and TCP forgets the congestion windows of an idle one anyway.
+	clientIdleTimeout = 5 * time.Second
 	// answerTimeout without a report, or without a connection, sends new streams to a new session.
 	answerTimeout = 2 * time.Second
 	// maxClientStreamCount streams share a session. The server allows more, since it learns of their ends later.
@@ -24,6 +25,9 @@ const (
 	expectedSizePerSubflow = 256 << 10
 	assumedSubflowRate     = 800e3
 	maxInitialSubflowCount = 32
+	// On a shared link, other processes use what a session leaves. There it starts with one subflow for each
+	// sharedSizePerSubflow, and grows at most to one for each expectedSizePerSubflow of all streams that it has had.
+	sharedSizePerSubflow = 1 << 20
 	// planningDelay lets the sessions that a job opens together all count for the shares.
 	planningDelay = 5 * time.Millisecond
 	// dialRetryDelay follows the failure of an additional subflow.
@@ -41,6 +45,8 @@ type Route struct {
 	Dial func(ctx context.Context, isOptional bool) (net.Conn, error)
 	// PeerBytesPerSecond is the declared rate of the server's link, or 0.
 	PeerBytesPerSecond uint64
+	// IsLinkShared states that other processes are using the client's link.
+	IsLinkShared bool
 }
 
 // Pool is the client's end of its sessions. It is safe for concurrent use.
@@ -72,6 +78,9 @@ type clientSession struct {
 	// connectedCount includes the subflows that have failed.
 	connectedCount, pendingCount int
 	failureTime                  time.Time
+	// isLinkShared is that of the last stream's route, and requestedSize the sum of all streams' expected sizes.
+	isLinkShared  bool
+	requestedSize float64
 }
 
 // OpenStream returns a stream on which about expectedSize bytes will move. It waits only if the route has no session.
@@ -93,7 +102,7 @@ func (p *Pool) addStream(route Route, expectedSize int64) (*clientSession, *Stre
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if current := p.sessions[route.Key]; current != nil {
-		if stream := current.tryAddStream(expectedSize); stream != nil {
+		if stream := current.tryAddStream(route, expectedSize); stream != nil {
 			return current, stream
 		}
 	}
@@ -114,14 +123,14 @@ func (p *Pool) addStream(route Route, expectedSize int64) (*clientSession, *Stre
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
 	current.peerShare, current.unansweredTime, current.isRetired = float64(route.PeerBytesPerSecond), time.Now(), p.isClosed
-	stream := current.startStream(expectedSize)
+	stream := current.startStream(route, expectedSize)
 	current.plannedSubflowCount = -1 // One connection is the control subflow.
 	current.startDials(2)
 	return current, stream
 }
 
 // tryAddStream returns nil, and retires the session, if that should take no further stream.
-func (c *clientSession) tryAddStream(expectedSize int64) *Stream {
+func (c *clientSession) tryAddStream(route Route, expectedSize int64) *Stream {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	isSilent := !c.unansweredTime.IsZero() && time.Since(c.unansweredTime) > answerTimeout
@@ -129,11 +138,12 @@ func (c *clientSession) tryAddStream(expectedSize int64) *Stream {
 		c.retireSession()
 		return nil
 	}
-	return c.startStream(expectedSize)
+	return c.startStream(route, expectedSize)
 }
 
 // startStream requires c.mutex.
-func (c *clientSession) startStream(expectedSize int64) *Stream {
+func (c *clientSession) startStream(route Route, expectedSize int64) *Stream {
+	c.isLinkShared, c.requestedSize = route.IsLinkShared, c.requestedSize+float64(expectedSize)
 	if c.plannedSubflowCount < maxInitialSubflowCount {
 		time.AfterFunc(planningDelay, func() { c.withLock(c.addInitialSubflows) })
 	}
@@ -144,7 +154,7 @@ func (c *clientSession) startStream(expectedSize int64) *Stream {
 	// A response that a fast link carries within a round trip does not wait for its window to grow.
 	share, _ := c.link.claimShare(c.session, receiving, 0)
 	stream.setWindow(min(expectedSize+2*creditStep, int64(share*assumedRoundTrip.Seconds())))
-	stream.expectedSize = min(expectedSize, maxInitialSubflowCount*expectedSizePerSubflow)
+	stream.expectedSize = min(expectedSize, maxInitialSubflowCount*sharedSizePerSubflow)
 	return stream
 }
 
@@ -167,12 +177,18 @@ func (c *clientSession) addInitialSubflows() {
 	for _, stream := range c.streams {
 		expectedSize += stream.expectedSize
 	}
+	if c.isLinkShared {
+		expectedSize /= sharedSizePerSubflow / expectedSizePerSubflow
+	}
 	count := min(int(expectedSize/expectedSizePerSubflow), int(math.Ceil(rate/assumedSubflowRate)), maxInitialSubflowCount)
 	c.addSubflows(min(count, max(2*maxInitialSubflowCount/sessionCount, 2)))
 }
 
 // addSubflows raises the number of data subflows to count, as far as the pool has capacity. It requires c.mutex.
 func (c *clientSession) addSubflows(count int) {
+	if c.isLinkShared {
+		count = int(min(float64(count), c.requestedSize/expectedSizePerSubflow))
+	}
 	missingCount := count - c.plannedSubflowCount
 	if missingCount <= 0 || len(c.streams) == 0 || c.ctx.Err() != nil || time.Since(c.failureTime) < dialRetryDelay {
 		return

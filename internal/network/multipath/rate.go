@@ -81,8 +81,9 @@ type rateController struct {
 
 	baseDelay, baseRoundTrip windowedMinimum
 	stepTime                 time.Time
-	// stepDelay and lastStepDelay are the least delays of this step and the last.
-	stepDelay, lastStepDelay time.Duration
+	// stepDelay and lastStepDelay are the least delays of this step and the last. stepExcess and lastStepExcess are their
+	// least excesses over the base.
+	stepDelay, lastStepDelay, stepExcess, lastStepExcess time.Duration
 	// isRateLimited is set once a frame has waited for the rate in this step.
 	isRateLimited bool
 	// isBacklogged is set once a frame has waited for anything.
@@ -101,7 +102,7 @@ func (c *rateController) restartAfterIdle(now time.Time, share float64) {
 	}
 	c.rate, c.share = getLowerShare(payloadFraction*share, maxRate), share
 	c.stepTime, c.peakRate, c.overflowLimit = time.Time{}, 0, 0
-	c.stepDelay, c.lastStepDelay = math.MaxInt64, math.MaxInt64
+	c.stepDelay, c.lastStepDelay, c.stepExcess, c.lastStepExcess = math.MaxInt64, math.MaxInt64, math.MaxInt64, math.MaxInt64
 	c.queueDelay, c.emptyDuration, c.excessDuration = 0, 0, 0
 }
 
@@ -117,8 +118,17 @@ func (c *rateController) setShare(share float64) {
 	c.share = share
 }
 
+// getSparseInterval returns the time between two probes that keeps their cost low at the current rate.
+func (c *rateController) getSparseInterval() time.Duration {
+	rate := c.rate
+	if c.deliveredRate > 0 {
+		rate = min(rate, 3*c.deliveredRate)
+	}
+	return min(time.Duration(sizePerReport/max(rate, minRate)*float64(time.Second)), maxSparseInterval)
+}
+
 func (c *rateController) getStepDuration() time.Duration {
-	return max(c.roundTrip/4, minReportInterval*3/2)
+	return max(c.roundTrip/4, minReportInterval*3/2, c.getSparseInterval()*3/4)
 }
 
 func (c *rateController) getTargetDelay() time.Duration {
@@ -156,11 +166,13 @@ func (c *rateController) getRates(now time.Time) (rate, floorRate float64) {
 // addReport takes the receiver's time, the least one-way delay of some messages and the delay of the report. It reports
 // whether a step has ended.
 func (c *rateController) addReport(now time.Time, reportTime, delay, reverseDelay time.Duration) bool {
-	c.roundTrip = min(max(c.baseRoundTrip.addSample(now, delay+reverseDelay), time.Millisecond), 10*time.Second)
-	baseDelay := c.baseDelay.addSample(now, delay)
-	c.loss.roundDelay = max(c.loss.roundDelay, delay-baseDelay)
+	baseRoundTrip := c.baseRoundTrip.addSample(now, delay+reverseDelay)
+	c.roundTrip = min(max(baseRoundTrip, time.Millisecond), 10*time.Second)
+	// A receiver's clock that runs fast raises the one-way delay as a queue does, but not the round trip.
+	excess := min(delay-c.baseDelay.addSample(now, delay), delay+reverseDelay-baseRoundTrip)
+	c.loss.roundDelay = max(c.loss.roundDelay, excess)
 	c.measureDelivery(now, reportTime)
-	c.stepDelay = min(c.stepDelay, delay)
+	c.stepDelay, c.stepExcess = min(c.stepDelay, delay), min(c.stepExcess, excess)
 	if c.stepTime.IsZero() {
 		c.stepTime = now
 	}
@@ -168,7 +180,8 @@ func (c *rateController) addReport(now time.Time, reportTime, delay, reverseDela
 	if elapsed < c.getStepDuration() {
 		return false
 	}
-	c.queueDelay = max(min(c.stepDelay, c.lastStepDelay)-baseDelay, 0)
+	c.queueDelay = min(c.stepExcess, c.lastStepExcess)
+	c.stepExcess, c.lastStepExcess = math.MaxInt64, c.stepExcess
 	c.loss.addQueueDelay(now, c.queueDelay)
 	c.adjustRate(min(elapsed, 2*c.getStepDuration()))
 	c.stepTime, c.stepDelay, c.lastStepDelay, c.isRateLimited, c.isBacklogged = now, math.MaxInt64, c.stepDelay, false, false

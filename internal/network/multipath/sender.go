@@ -20,6 +20,10 @@ const (
 	minLateDelay = 30 * time.Millisecond
 	// lossyFlightSize is what one TCP connection carries in a round trip at 1% loss, in bytes. No session grows beyond that need.
 	lossyFlightSize = 12 << 10
+	// congestedFlightSize is the same at 4% loss, which is rarely random.
+	congestedFlightSize = lossyFlightSize / 2
+	// flightDecayFactor, in each round trip, averages that size over about ten of them.
+	flightDecayFactor = 0.9
 	// congestedActivityTimeout keeps a session's share while congestion delays its reports. The others would otherwise speed up.
 	congestedActivityTimeout = 4 * activityTimeout
 	// probeDuration is how long probes continue after the last frame, while that is not acknowledged.
@@ -55,6 +59,10 @@ type sender struct {
 	hasLackedWindow            bool
 	// isLimitedByTCP describes the previous one.
 	isLimitedByTCP bool
+	// recentSize bytes were acknowledged in recentFlightCount round trips of single subflows. Both sums decay.
+	recentSize, recentFlightCount float64
+	// heavyLossTime is when TCP last limited the subflows to less than congestedFlightSize.
+	heavyLossTime time.Time
 }
 
 // getQueueLimit returns how many bytes a stream may hold for dispatch. They bridge the pauses of its writer.
@@ -141,7 +149,7 @@ func (s *session) getWindow(candidate *subflow) int64 {
 	if candidate.windowSize > 0 {
 		return candidate.windowSize
 	}
-	size := min(s.controller.rate*initialFlightDuration.Seconds(), max(maxInitialFlightSize, s.controller.share*deepTargetDelay.Seconds()))
+	size := min(s.controller.rate*(initialFlightDuration+s.getProbeInterval()-s.getReportInterval()).Seconds(), max(maxInitialFlightSize, s.controller.share*deepTargetDelay.Seconds()))
 	return max(int64(size)/int64(max(s.plannedSubflowCount, len(s.dataSubflows))), minSubflowWindow)
 }
 
@@ -151,7 +159,7 @@ func (s *session) hasWindow(candidate *subflow) bool {
 
 // getNeededCount returns how many subflows the rate could need. A frame occupies its window until the next report.
 func (s *session) getNeededCount() int {
-	flightDuration := s.controller.roundTrip + s.getReportInterval()
+	flightDuration := s.controller.roundTrip + s.getProbeInterval()
 	return int(min(s.controller.rate*flightDuration.Seconds()/lossyFlightSize, maxSubflowCount)) + 1
 }
 
@@ -187,7 +195,7 @@ func (s *session) dispatchFrame(selected *subflow, now time.Time) int {
 
 // sendProbe measures the delay on the control subflow, where no congestion window adds to it.
 func (s *session) sendProbe(now time.Time) {
-	if now.Sub(s.probeTime) >= s.getReportInterval() {
+	if now.Sub(s.probeTime) >= s.getProbeInterval() {
 		if s.probeTime, s.isProbeDue = now, true; s.probeTimer != nil {
 			s.probeTimer.Stop()
 		}
@@ -243,7 +251,7 @@ func (s *session) handleReport(next message) {
 	reportTime := time.Duration(next.time) * time.Microsecond
 	// Without a probe, the report may cover only frames that TCP has held back.
 	if next.id > 0 && s.controller.addReport(now, reportTime, time.Duration(next.offset)*time.Microsecond, now.Sub(s.startTime)-reportTime) {
-		activeDuration := activityTimeout - now.Sub(s.dispatchTime)
+		activeDuration := max(activityTimeout, 3*s.getProbeInterval()) - now.Sub(s.dispatchTime)
 		if s.controller.queueDelay > 2*s.controller.getTargetDelay() && s.hasFrames() {
 			activeDuration = congestedActivityTimeout
 		}
@@ -262,12 +270,18 @@ func (s *session) handleReport(next message) {
 }
 
 func (s *session) scheduleProbe(now time.Time) {
-	delay := 3*s.getReportInterval()/2 - now.Sub(s.probeTime)
+	delay := 3*s.getProbeInterval()/2 - now.Sub(s.probeTime)
 	if s.probeTimer == nil {
 		s.probeTimer = time.AfterFunc(delay, func() { s.withLock(func() { s.sendProbe(time.Now()) }) })
 	} else {
 		s.probeTimer.Reset(delay)
 	}
+}
+
+// isCongested reports whether further connections, or copies of frames, would only displace other traffic. A session that
+// has started behind a full queue cannot see that queue, but its TCP windows show the losses.
+func (s *session) isCongested(now time.Time) bool {
+	return s.controller.loss.isCongested(now) || now.Sub(s.heavyLossTime) < congestionLifetime
 }
 
 // considerGrowth doubles the subflows, up to maxCount, if TCP has held back frames for two round trips although the path has no queue.
@@ -278,10 +292,16 @@ func (s *session) considerGrowth(now time.Time, maxCount int) {
 	}
 	wasLimitedByTCP := s.isLimitedByTCP
 	s.isLimitedByTCP = s.lateSize > s.acknowledgedSize/3 || s.hasLackedWindow && s.lateSize > s.acknowledgedSize/8
+	roundCount := min(now.Sub(s.roundTime).Seconds()/roundTrip.Seconds(), 2)
+	s.recentFlightCount = flightDecayFactor*s.recentFlightCount + roundCount*float64(min(len(s.dataSubflows), s.getNeededCount()))
+	s.recentSize = flightDecayFactor*s.recentSize + float64(s.acknowledgedSize)
+	if wasLimitedByTCP && s.isLimitedByTCP && s.recentSize < s.recentFlightCount*congestedFlightSize {
+		s.heavyLossTime = now
+	}
 	s.roundTime, s.acknowledgedSize, s.lateSize, s.hasLackedWindow = now, 0, 0, false
 	count := min(2*len(s.dataSubflows), s.getNeededCount(), maxCount)
 	if !s.isLimitedByTCP || !wasLimitedByTCP || len(s.readyStreams) == 0 || s.controller.queueDelay > s.controller.getTargetDelay() ||
-		count <= len(s.dataSubflows) || now.Sub(s.growthTime) < growthRoundTripCount*roundTrip {
+		s.isCongested(now) || count <= len(s.dataSubflows) || now.Sub(s.growthTime) < growthRoundTripCount*roundTrip {
 		return
 	}
 	s.growthTime = now

@@ -21,6 +21,9 @@ const (
 	minReportInterval = 10 * time.Millisecond
 	// reportsPerRoundTrip fit in the congestion window of the control subflow also at 1% loss.
 	reportsPerRoundTrip = 6
+	// A probe, its report and TCP's acknowledgements of both take about 300 bytes. So a slow session sends one probe for
+	// each sizePerReport bytes, but at least one in maxSparseInterval.
+	sizePerReport, maxSparseInterval = 32 << 10, 60 * time.Millisecond
 )
 
 var (
@@ -78,7 +81,9 @@ type session struct {
 	leastDelay, probeCount                      int64
 	isReportScheduled, isReportDue, hasBulkData bool
 	reportTimer                                 *time.Timer
-	isProbeDue                                  bool
+	// peerProbeInterval is from the last probe.
+	peerProbeInterval time.Duration
+	isProbeDue        bool
 }
 
 // subflow is one connection of a session.
@@ -125,6 +130,10 @@ func (s *session) getTimestamp() int64 { return time.Since(s.startTime).Microsec
 
 func (s *session) getReportInterval() time.Duration {
 	return min(max(s.controller.roundTrip/reportsPerRoundTrip, minReportInterval), activityTimeout/4)
+}
+
+func (s *session) getProbeInterval() time.Duration {
+	return max(s.getReportInterval(), s.controller.getSparseInterval())
 }
 
 // closeIfIdle requires s.mutex.
@@ -245,6 +254,7 @@ func (s *session) handleMessage(source *subflow, next message, payload []byte) e
 	isClient := s.acceptStream == nil
 	switch {
 	case next.kind == kindProbe:
+		s.peerProbeInterval = time.Duration(min(next.size, maxSparseInterval.Microseconds())) * time.Microsecond
 		s.recordDelay(next.time)
 		s.probeCount++
 		s.sendReport()
@@ -317,7 +327,7 @@ func (s *session) recordDelay(sendTime int64) int64 {
 	s.leastDelay = min(s.leastDelay, delay)
 	if !s.isReportScheduled {
 		s.isReportScheduled = true
-		s.reportTimer = time.AfterFunc(3*s.getReportInterval()/2, func() { s.withLock(s.sendReport) })
+		s.reportTimer = time.AfterFunc(3*max(s.getReportInterval(), s.peerProbeInterval)/2, func() { s.withLock(s.sendReport) })
 	}
 	return delay
 }
@@ -365,7 +375,7 @@ func (s *session) appendControl(buffer []byte) []byte {
 		}
 	}
 	if s.isProbeDue {
-		buffer = message{kind: kindProbe, time: s.getTimestamp()}.appendTo(buffer)
+		buffer = message{kind: kindProbe, size: s.getProbeInterval().Microseconds(), time: s.getTimestamp()}.appendTo(buffer)
 	}
 	if s.isReportDue {
 		buffer = s.appendReport(buffer)
@@ -387,7 +397,7 @@ func (s *session) appendReport(buffer []byte) []byte {
 	}
 	var activeDuration time.Duration
 	if s.hasBulkData {
-		activeDuration = activityTimeout
+		activeDuration = max(activityTimeout, 3*s.peerProbeInterval)
 	}
 	share, _ := s.link.claimShare(s, receiving, activeDuration)
 	buffer = message{kind: kindReport, id: s.probeCount, offset: s.leastDelay, size: int64(share), time: s.getTimestamp()}.appendTo(buffer)
