@@ -31,6 +31,9 @@ const (
 	maxIdleConnectionCount = 64
 	// bulkIdleTimeout is shorter than the server's, so that the client closes first.
 	bulkIdleTimeout = 90 * time.Second
+	// A request that fails after unansweredRequestDuration without a response closes the idle connections to its target.
+	// A firewall may have dropped them all, and each would then fail one more attempt.
+	unansweredRequestDuration = 2 * time.Second
 	// endOfBodyTimeout is how long a closed response may take to end before its connection is closed.
 	endOfBodyTimeout = time.Second
 )
@@ -47,6 +50,13 @@ func (e RangeError) Unwrap() error { return e.Cause }
 
 // IsRangeError reports whether err wraps a RangeError.
 func IsRangeError(err error) bool { return errors.As(err, &RangeError{}) }
+
+type singleConnectionKey struct{}
+
+// WithSingleConnection returns a context for a DoBulk whose caller paces it, so that it needs no multipath session.
+func WithSingleConnection(ctx context.Context) context.Context {
+	return context.WithValue(ctx, singleConnectionKey{}, true)
+}
 
 // DoBulk sends one HTTP request on a pooled connection and returns the response body, which the
 // caller must close. The connection is reused if the body was read to its end.
@@ -65,7 +75,7 @@ func (d *Dialer) DoBulk(
 		return nil, errcode.New(errcode.Unavailable, "connect to %s: %w", target, context.Cause(ctx))
 	}
 	transferSize := max(bodySize, getTransferSize(ctx))
-	key := poolKey{target, transferSize >= minMultipathSize && d.canUseMultipath(target)}
+	key := poolKey{target, transferSize >= d.getMinMultipathSize() && d.canUseMultipath(target) && ctx.Value(singleConnectionKey{}) == nil}
 	pool, err := d.getBulkPool(key)
 	if err != nil {
 		return nil, err
@@ -89,7 +99,11 @@ func (d *Dialer) DoBulk(
 	// The request outlives ctx once its response is closed; see bulkResponse.Close.
 	requestContext, abort := context.WithCancel(context.WithoutCancel(WithTransferSize(ctx, uint64(transferSize))))
 	result := &bulkResponse{ctx: ctx, target: target, abort: abort, detach: context.AfterFunc(ctx, abort)}
+	startTime := time.Now()
 	response, err := pool.RoundTrip(request.WithContext(requestContext)) //nolint:bodyclose // abort closes it.
+	if err != nil && time.Since(startTime) >= unansweredRequestDuration {
+		pool.CloseIdleConnections()
+	}
 	// net/http does not know that a new stream may belong to a session that the server has closed.
 	if err != nil && key.isMultipath && body != stream && errcode.Get(err) != errcode.Unavailable && ctx.Err() == nil {
 		if request.GetBody != nil {
@@ -138,7 +152,7 @@ func (d *Dialer) getBulkPool(key poolKey) (*http.Transport, error) {
 			},
 			DisableCompression:  true,
 			MaxIdleConnsPerHost: maxIdleConnectionCount,
-			IdleConnTimeout:     bulkIdleTimeout,
+			IdleConnTimeout:     d.getIdleTimeout(target, bulkIdleTimeout),
 		}
 	}
 	return d.bulkPools[key], nil

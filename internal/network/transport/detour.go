@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,17 +22,29 @@ const (
 	httpsPort = "443"
 	// detourDelay is the head start of the direct attempt, unless that has lost the last time.
 	detourDelay = 300 * time.Millisecond
-	// directSuccessLifetime is how long a direct connection shows that the network needs no detour.
-	directSuccessLifetime = time.Minute
+	// For directSuccessLifetime after a direct connection, its address needs no detour. The head start for other addresses
+	// of its kind is then unlikelyDetourDelay, which exceeds a handshake that loses a packet.
+	directSuccessLifetime, unlikelyDetourDelay = time.Minute, 2 * time.Second
 )
 
 // rawDialer opens the connection beneath TLS.
 type rawDialer func(context.Context) (net.Conn, error)
 
-// directHistory describes the direct attempts on one kind of address.
+// directHistory describes the direct attempts on one address, or on one kind of address.
 type directHistory struct {
 	successTime atomic.Pointer[time.Time]
 	hasLost     atomic.Bool
+}
+
+func (h *directHistory) hasRecentSuccess() bool {
+	last := h.successTime.Load()
+	return last != nil && time.Since(*last) < directSuccessLifetime
+}
+
+func (h *directHistory) recordOutcome(hasWon bool) {
+	if h.hasLost.Store(!hasWon); hasWon {
+		h.successTime.Store(new(time.Now()))
+	}
 }
 
 // detours is a dialer's knowledge of its network. It is safe for concurrent use.
@@ -41,6 +54,8 @@ type detours struct {
 	logins    *loginLimiter
 	// histories is indexed by whether the address is at the dialer's own site, and whether it has httpsPort.
 	histories [2][2]directHistory
+	// addressHistories maps each address that has detours to its *directHistory.
+	addressHistories sync.Map
 }
 
 func newDetours() *detours {
@@ -90,8 +105,15 @@ func (d *Dialer) dialAnyWay(ctx context.Context, target Target, protocol string)
 	}
 	isOwnSite := d.credentials != nil && d.credentials.GetPrincipal().Site == target.Peer.Site
 	history := &d.detours.histories[getIndex(isOwnSite)][getIndex(hasHTTPSPort(target.Address))]
-	if last := history.successTime.Load(); last != nil && time.Since(*last) < directSuccessLifetime {
+	stored, _ := d.detours.addressHistories.LoadOrStore(target.Address, &directHistory{})
+	addressHistory, headStart := stored.(*directHistory), detourDelay
+	switch {
+	case addressHistory.hasRecentSuccess():
 		others = nil
+	case history.hasRecentSuccess() && !addressHistory.hasLost.Load():
+		headStart = unlikelyDetourDelay
+	case history.hasLost.Load() || addressHistory.hasLost.Load():
+		headStart = 0
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -100,10 +122,7 @@ func (d *Dialer) dialAnyWay(ctx context.Context, target Target, protocol string)
 		connection *secureConnection
 		err        error
 	}
-	outcomes, directEnded, headStart := make(chan outcome), make(chan struct{}), detourDelay
-	if history.hasLost.Load() {
-		headStart = 0
-	}
+	outcomes, directEnded := make(chan outcome), make(chan struct{})
 	for index, dial := range append([]rawDialer{dialDirectly}, others...) {
 		go func() {
 			if index > 0 {
@@ -126,9 +145,8 @@ func (d *Dialer) dialAnyWay(ctx context.Context, target Target, protocol string)
 			}
 			continue
 		}
-		if history.hasLost.Store(next.index > 0); next.index == 0 {
-			history.successTime.Store(new(time.Now()))
-		}
+		history.recordOutcome(next.index == 0)
+		addressHistory.recordOutcome(next.index == 0)
 		go func() {
 			for range remainingCount {
 				if late := <-outcomes; late.err == nil {

@@ -44,6 +44,9 @@ const (
 	maxReconnectDelay = time.Second
 	// rpcIdleTimeout closes a gRPC connection, or stops its reconnection, when it has no calls.
 	rpcIdleTimeout = 10 * time.Minute
+	// agentIdleTimeout applies to an agent's connections to other sites. A site can have hundreds of agents, whose
+	// jobs each connect to all cores and stores.
+	agentIdleTimeout = 5 * time.Second
 )
 
 // emptySettingsFrame is an HTTP/2 SETTINGS frame that keeps the defaults.
@@ -167,7 +170,7 @@ func (d *Dialer) getLaneConnection(key laneKey) (*grpc.ClientConn, error) {
 		grpc.WithDisableRetry(),
 		grpc.WithUnaryInterceptor(invokeWithCommand),
 		grpc.WithStreamInterceptor(openStreamWithCommand),
-		grpc.WithIdleTimeout(rpcIdleTimeout),
+		grpc.WithIdleTimeout(d.getIdleTimeout(target, rpcIdleTimeout)),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageSize), grpc.MaxCallSendMsgSize(MaxMessageSize)),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.WithConnectParams(grpc.ConnectParams{
@@ -180,6 +183,16 @@ func (d *Dialer) getLaneConnection(key laneKey) (*grpc.ClientConn, error) {
 	}
 	d.rpcConnections[key] = connection
 	return connection, nil
+}
+
+// getIdleTimeout returns how long an unused connection to target stays open.
+func (d *Dialer) getIdleTimeout(target Target, defaultTimeout time.Duration) time.Duration {
+	if d.credentials != nil {
+		if subject := d.credentials.GetPrincipal(); subject.Role == principal.RoleAgent && subject.Site != target.Peer.Site {
+			return agentIdleTimeout
+		}
+	}
+	return defaultTimeout
 }
 
 // GetRPCMessage returns the message of a gRPC error without the library's wrapping of a failure

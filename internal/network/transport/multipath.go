@@ -20,6 +20,8 @@ const (
 	// minMultipathSize is the least transfer that uses a multipath session, in bytes. Slow start, and not loss, limits
 	// a smaller one, such as a single block.
 	minMultipathSize = 384 << 10
+	// minSharedMultipathSize replaces it on a shared link, whose queue many unpaced transfers would fill.
+	minSharedMultipathSize = 64 << 10
 	// maxMultipathConnectionCount bounds the growth of one dialer's sessions, as does a sixteenth of the process's descriptors.
 	maxMultipathConnectionCount = 512
 	// minMultipathCapacity connections leave room for the two that each session needs.
@@ -90,6 +92,13 @@ func (d *Dialer) getMultipathCapacity() int {
 	return min(getConnectionCapacity()/8, maxMultipathConnectionCount/d.getSenderCount())
 }
 
+func (d *Dialer) getMinMultipathSize() int64 {
+	if d.getSenderCount() > 1 {
+		return minSharedMultipathSize
+	}
+	return minMultipathSize
+}
+
 // canUseMultipath reports whether target is at another site, and probably accepts sessions.
 func (d *Dialer) canUseMultipath(target Target) bool {
 	if until, isPlain := d.plainPeers.Load(target); isPlain && time.Now().Before(until.(time.Time)) {
@@ -106,6 +115,7 @@ func (d *Dialer) dialStream(ctx context.Context, target Target, protocol string,
 	}
 	route := multipath.Route{
 		Key: laneKey{target: target, lane: protocol}, PeerBytesPerSecond: d.trust.GetSite(target.Peer.Site).GetLinkBytesPerSecond(),
+		IsLinkShared: d.getSenderCount() > 1,
 		Dial: func(ctx context.Context, isOptional bool) (net.Conn, error) {
 			return d.dialSubflow(ctx, target, isOptional)
 		},
