@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,6 +23,11 @@ const (
 	minWindowHeartbeats, maxWindowHeartbeats = 2, 20
 	// backlogTicks is how long learners keep pulling after commands last waited for the leader's link.
 	backlogTicks = 5 * pingTicks
+	// They also pull once their entries have taken maxLearnerLinkPercent of that link for loadedHeartbeats. The leader's
+	// site would otherwise finish its own uploads last. An undeclared link counts as defaultLinkBytesPerSecond.
+	maxLearnerLinkPercent     = 2
+	loadedHeartbeats          = 8
+	defaultLinkBytesPerSecond = 125_000_000
 )
 
 // admission is a leader's queue of commands, within one term.
@@ -35,6 +41,8 @@ type admission struct {
 	// backloggedHeartbeats counts the successive heartbeats at which commands waited for replication.
 	backloggedHeartbeats int
 	backloggedUntilTick  uint64
+	// loadedHeartbeats counts those at which the learners' entries exceeded their part of the link.
+	loadedHeartbeats int
 }
 
 func isBulkCommand(command *pb.RaftCommand) bool {
@@ -118,7 +126,12 @@ func (g *group) tickAdmission() {
 	if len(state.queues) == 0 || g.getBacklogBytes(g.applied.GetIndex()) > g.getBacklogBytes(g.log.commit) {
 		state.backloggedHeartbeats = 0 // Nothing waits, or it waits for Apply.
 	}
-	if state.backloggedHeartbeats >= congestedHeartbeats {
+	state.loadedHeartbeats++
+	learnerBytesPerSecond := g.averageAppendedBytes * len(g.applied.GetMembership().GetLearners()) * (pingTicks / heartbeatTicks)
+	if uint64(learnerBytesPerSecond) < cmp.Or(g.replica.linkBytesPerSecond, defaultLinkBytesPerSecond)/100*maxLearnerLinkPercent {
+		state.loadedHeartbeats = 0
+	}
+	if state.backloggedHeartbeats >= congestedHeartbeats || state.loadedHeartbeats >= loadedHeartbeats && GetLane(g.id) == DurabilityLane {
 		state.backloggedUntilTick = g.replica.tickCount + backlogTicks
 	}
 }

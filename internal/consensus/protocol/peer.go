@@ -90,7 +90,7 @@ func (r *Replica) SetRegistry(registry *pb.SiteRegistry) {
 			r.leavingSiteIDs = append(r.leavingSiteIDs, site.GetId())
 		}
 		if site.GetId() == r.siteID {
-			r.isLost, r.isLowBandwidth = isLost, isLowBandwidth
+			r.isLost, r.isLowBandwidth, r.linkBytesPerSecond = isLost, isLowBandwidth, site.GetLinkBytesPerSecond()
 		} else if !isLost {
 			p := r.getPeer(site.GetId())
 			if p == nil {

@@ -14,7 +14,7 @@ import (
 // leaves the leader's site once per voter and not once per site. It stays a Raft learner: it hears
 // heartbeats, and answers them with MsgUnreachable, which pauses the leader's appends. To be
 // promoted, or when no source has the entries that it needs, it answers normally again.
-// A learner of the durability group pulls only while its leader is backlogged, since a relay delays each entry.
+// A learner of the durability group pulls only while its leader is backlogged or loaded, since a relay delays each entry.
 const (
 	// nearbySourceCount is the number of nearest voters over which a learner spreads its groups.
 	nearbySourceCount = 3

@@ -77,6 +77,7 @@ type Replica struct {
 	hasDirectory                bool // SetDirectory has been called
 	isLost                      bool // the registry lists this site as lost
 	isLowBandwidth              bool
+	linkBytesPerSecond          uint64 // as declared, or 0
 	isDiverged                  bool
 	congestedUntilTick          uint64
 	quorumRoundTrip             time.Duration

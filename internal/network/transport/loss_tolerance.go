@@ -14,8 +14,8 @@ import (
 // See journal/decisions/core-on-full-links.md.
 const (
 	lossTolerantAlgorithm = "bbr"
-	// lossTolerantBytesPerSecond is what 5,000 index changes per second take in all shards together.
-	lossTolerantBytesPerSecond = 500_000
+	// lossTolerantBytesPerSecond is twice the manifests of 2,000 owners who each save 40 files within 40 s.
+	lossTolerantBytesPerSecond = 1_000_000
 	// lossTolerantBurstDuration is also how long the system's algorithm stays after a write beyond the rate.
 	lossTolerantBurstDuration = 2 * time.Second
 )
