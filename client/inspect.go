@@ -40,7 +40,7 @@ func (c *Client) inspectPath(
 
 // PlanProtect passes the files and symbolic links that a protect of target would save to visit, and counts them in
 // FileCount and TotalBytes: those of target that have no durable copy, and then those to which its links lead. For a
-// collection it scans them first, which updates the index. It saves nothing. It fails for a region that Protect would refuse,
+// collection it scans them first, which updates the index. It saves nothing. It fails for options that Protect would refuse,
 // and for the items of a project that Protect cannot save.
 func (c *Client) PlanProtect(ctx context.Context, target Target, options ProtectOptions, visit func(Entry) error) (result ProtectResult, _ error) {
 	if err := target.validateFields(); err != nil {
@@ -61,7 +61,7 @@ func (c *Client) PlanProtect(ctx context.Context, target Target, options Protect
 		case info.GetProject() != nil && collection.GetOwner() != c.GetUser():
 			isForeign[collection.GetName()], err = true, run.checkForeignCollection(ctx, collection)
 		default:
-			err = c.checkPlannedRegion(ctx, collection, target, options.Region)
+			err = c.checkPlannedOptions(ctx, collection, target, options)
 		}
 		if err != nil {
 			return result, err
@@ -73,7 +73,7 @@ func (c *Client) PlanProtect(ctx context.Context, target Target, options Protect
 		}
 	} else if len(info.GetCollections()) == 1 {
 		beginAttempt := func() { failures, linkTargets = &failureSummary{report: reportFailure}, symlink.NeededPaths{} }
-		request := &pb.InspectRequest{Path: []byte(target.Path), FollowsLinks: target.Path != ""}
+		request := &pb.InspectRequest{Path: []byte(target.Path), FollowsLinks: target.Path != "", IsForProtect: true}
 		err := c.inspectPath(ctx, info.Collections[0], request, beginAttempt, func(progress *pb.InspectProgress) {
 			for _, path := range progress.LinkTargets {
 				linkTargets[string(path)] = true

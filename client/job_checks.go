@@ -18,14 +18,15 @@ func CheckProjectJob(ctx context.Context, owner *profile.Profile, options *pb.Jo
 	return run.failures.getError(run.checkOtherItems(ctx, options.ProjectItemVersion != nil))
 }
 
-// checkPlannedRegion fails if the agent of collection would refuse a protect of target with region. An agent of an earlier
+// checkPlannedOptions fails if the agent of collection would refuse a protect of target with options. An agent of an earlier
 // release refuses nothing.
-func (c *Client) checkPlannedRegion(ctx context.Context, collection *pb.Collection, target Target, region string) error {
-	if region == "" {
+func (c *Client) checkPlannedOptions(ctx context.Context, collection *pb.Collection, target Target, options ProtectOptions) error {
+	if options.Region == "" && options.RetainUntil.IsZero() {
 		return nil
 	}
 	request := &pb.WakeJobsRequest{
-		CollectionId: collection.GetId(), PlannedProtect: &pb.JobOptions{Name: target.Name, Path: []byte(target.Path), Region: region},
+		CollectionId:   collection.GetId(),
+		PlannedProtect: &pb.JobOptions{Name: target.Name, Path: []byte(target.Path), Region: options.Region, RetainUntilNs: toNanos(options.RetainUntil)},
 	}
 	return c.wakeAgent(ctx, collection, request)
 }

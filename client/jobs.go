@@ -51,8 +51,10 @@ type Job struct {
 	Agent string
 	// State is running, scheduled, failing, overdue, succeeded, failed, cancelled or fenced.
 	State string
-	// Message says why the job has ended, what its last run has failed with, or what it waits for.
+	// Message says why the job has ended, what it waits for, and what its last run has failed with.
 	Message string
+	// IsFailing is set for an active job that is overdue, or whose last run has failed.
+	IsFailing bool
 	// Result is that of the current run, or else of the last one.
 	Result ProtectResult
 	// LastSuccess is the start of the last run that saved everything. NextRun is set for a schedule between runs.
@@ -69,6 +71,39 @@ func toProtectResult(result *pb.JobResult) ProtectResult {
 	}
 }
 
+func hasRunFailed(run *pb.JobRun) bool {
+	return run.GetResult().GetError() != nil || run.GetResult().GetFailureCount() > 0
+}
+
+// describeRun returns "" unless run, which may be nil, has failed or is stalled.
+func describeRun(run *pb.JobRun) string {
+	result := run.GetResult()
+	message := cmp.Or(result.GetError().GetMessage(), result.GetProgress().GetStallReason())
+	if failures := result.GetProgress().GetFailures(); message == "" && len(failures) > 0 {
+		return fmt.Sprintf("failure 1 of %d: %q: %s", result.FailureCount, failures[0].Path, failures[0].Failure.GetMessage())
+	}
+	return message
+}
+
+// describeJob returns Job.Message.
+func describeJob(status *pb.JobStatus) string {
+	if status.GetReason() != "" {
+		return status.Reason
+	}
+	var messages []string
+	if status.GetState() == pb.JobState_JOB_STATE_OVERDUE {
+		messages = append(messages, fmt.Sprintf("agent %s does not run it: that is stopped or disconnected, or the job's user is disabled", status.Agent))
+	}
+	record := status.GetJob()
+	if message := describeRun(cmp.Or(record.GetCurrentRun(), record.GetLastRun())); message != "" {
+		messages = append(messages, message)
+	}
+	if record.GetCurrentRun() != nil && hasRunFailed(record.LastRun) {
+		messages = append(messages, "the last run has failed: "+describeRun(record.LastRun))
+	}
+	return strings.Join(messages, "; ")
+}
+
 func toJob(status *pb.JobStatus) Job {
 	record, options := status.GetJob(), status.GetJob().GetOptions()
 	result := cmp.Or(record.GetCurrentRun(), record.GetLastRun()).GetResult()
@@ -79,16 +114,14 @@ func toJob(status *pb.JobStatus) Job {
 			Interval: time.Duration(options.GetIntervalNs()), UpdatedProject: options.GetUpdatedProject(),
 		},
 		State:   strings.ToLower(strings.TrimPrefix(status.GetState().String(), "JOB_STATE_")),
-		Message: cmp.Or(status.GetReason(), result.GetError().GetMessage(), result.GetProgress().GetStallReason()),
+		Message: describeJob(status),
 		Result:  toProtectResult(result), Created: fromNanos(record.GetCreatedNs()), LastSuccess: fromNanos(record.GetLastSuccessNs()),
 	}
 	job.Creator = record.GetCreator().GetName() + "@" + record.GetCreator().GetSite()
 	if options != nil && options.ProjectItemVersion != nil {
 		job.Target.Path = ""
 	}
-	if failures := result.GetProgress().GetFailures(); job.Message == "" && len(failures) > 0 {
-		job.Message = fmt.Sprintf("failure 1 of %d: %q: %s", result.FailureCount, failures[0].Path, failures[0].Failure.GetMessage())
-	}
+	job.IsFailing = status.GetDueNs() != 0 && (status.State == pb.JobState_JOB_STATE_OVERDUE || hasRunFailed(record.GetLastRun()))
 	if record.GetCurrentRun() == nil {
 		job.NextRun = fromNanos(status.GetDueNs())
 	}
@@ -256,11 +289,12 @@ func (c *Client) listJobParts(ctx context.Context, jobID uint64) ([]*pb.JobStatu
 	return c.listJobStatuses(ctx, &pb.ListJobsRequest{JobId: jobID})
 }
 
-// CancelJob ends a job, after which it commits nothing. What it has saved stays. A job that has ended is returned as it is.
+// CancelJob ends a job, after which it commits nothing. What it has saved stays. A job that has ended is returned as it is,
+// but a fenced schedule becomes cancelled, which ends its alert.
 func (c *Client) CancelJob(ctx context.Context, jobID uint64) (Job, error) {
 	parts, err := c.listJobParts(ctx, jobID)
 	for i, part := range parts {
-		if err == nil && part.GetDueNs() != 0 {
+		if err == nil && (part.GetDueNs() != 0 || isFencedSchedule(part)) {
 			parts[i], err = c.cancelJob(ctx, &pb.CancelJobRequest{JobCollectionId: part.Job.Options.GetCollectionId(), JobId: jobID})
 		}
 	}
@@ -270,7 +304,27 @@ func (c *Client) CancelJob(ctx context.Context, jobID uint64) (Job, error) {
 	return toJob(mergeJobParts(parts)), nil
 }
 
-// CancelSchedule is CancelJob for the user's schedule of exactly target. It returns errcode.NotFound if there is none.
+func isFencedSchedule(status *pb.JobStatus) bool {
+	return status.State == pb.JobState_JOB_STATE_FENCED && status.Job.GetOptions().GetIntervalNs() != 0
+}
+
+// findEndedSchedule returns the user's last schedule of the path of options, or nil if there is none or another one saves that path.
+func (c *Client) findEndedSchedule(ctx context.Context, options *pb.JobOptions) (ended *pb.JobStatus, _ error) {
+	statuses, err := c.listJobStatuses(ctx, &pb.ListJobsRequest{JobCollectionIds: []uint64{options.CollectionId}})
+	for _, status := range statuses {
+		switch job := toJob(status); {
+		case job.Interval == 0 || !names.IsWithin(options.Path, []byte(job.Target.Path)):
+		case status.DueNs != 0:
+			return nil, nil
+		case job.Target.Path == string(options.Path) && job.Creator == c.GetUser():
+			ended = status
+		}
+	}
+	return ended, err
+}
+
+// CancelSchedule is CancelJob for the user's schedule of exactly target. It can be repeated. It returns errcode.NotFound if target
+// has had no schedule, or if only another one saves it.
 func (c *Client) CancelSchedule(ctx context.Context, target Target) (Job, error) {
 	_, options, err := c.findJobCollections(ctx, target)
 	if err != nil {
@@ -279,6 +333,11 @@ func (c *Client) CancelSchedule(ctx context.Context, target Target) (Job, error)
 	var status *pb.JobStatus
 	if !options.IsForProject {
 		status, err = c.cancelJob(ctx, &pb.CancelJobRequest{JobCollectionId: options.CollectionId, SchedulePath: options.Path})
+	}
+	if err == nil && status.GetJob() == nil && !options.IsForProject {
+		if status, err = c.findEndedSchedule(ctx, options); status != nil && isFencedSchedule(status) {
+			status, err = c.cancelJob(ctx, &pb.CancelJobRequest{JobCollectionId: options.CollectionId, JobId: status.Job.Id})
+		}
 	}
 	if err == nil && status.GetJob() == nil {
 		err = errcode.New(errcode.NotFound, "%q has no schedule; 'fedstore job list' names the others", target.Name+":"+target.Path)
@@ -298,7 +357,7 @@ func (c *Client) cancelJob(ctx context.Context, request *pb.CancelJobRequest) (*
 }
 
 // WaitForJob ends as Protect would have, and uses only the report functions of options. For a schedule it takes the run in
-// progress or overdue, or else the last one. The job goes on if the wait times out or is cancelled.
+// progress or due, or else the last one. The job goes on if the wait times out or is cancelled.
 func (c *Client) WaitForJob(ctx context.Context, jobID uint64, options ProtectOptions) (ProtectResult, error) {
 	parts, err := c.listJobParts(ctx, jobID)
 	if err != nil {
@@ -309,14 +368,14 @@ func (c *Client) WaitForJob(ctx context.Context, jobID uint64, options ProtectOp
 		request.JobCollectionIds = append(request.JobCollectionIds, part.Job.Options.GetCollectionId())
 	}
 	runNumber, lastChange := cmp.Or(status.Job.CurrentRun, status.Job.LastRun).GetNumber(), time.Now()
+	if status.Job.CurrentRun == nil && status.DueNs != 0 && status.DueNs <= status.NowNs {
+		runNumber++ // The last result is outdated.
+	}
 	var lastWork [3]uint64
 	for {
 		job, progress := toJob(status), status.Job.CurrentRun.GetResult().GetProgress()
 		work := [3]uint64{progress.GetWorkCount(), progress.GetSentBytes(), progress.GetFileCount()}
 		switch {
-		case status.State == pb.JobState_JOB_STATE_OVERDUE && status.Job.CurrentRun == nil && runNumber == status.Job.LastRun.GetNumber():
-			runNumber++ // The last result is outdated, since another run is due.
-			continue
 		case status.Job.LastRun.GetNumber() >= runNumber && (status.Reason == "" || request.MinLogIndex != 0):
 			return c.reportJobResult(ctx, job, status.Job, options)
 		case status.Reason != "":

@@ -16,6 +16,7 @@ names a Go test. The scripts of open bugs are in `test/knownissues`; those of la
 | [command-order](bugs/command-order) | Delayed or repeated commands that overrode later ones |
 | [copy-lifetime](bugs/copy-lifetime) | Pins, holds, releases, prunes and compaction |
 | [fetch](bugs/fetch) | Output directories, filters and resumption |
+| [jobs](bugs/jobs) | Detached and scheduled protects |
 | [links](bugs/links) | Symbolic links in projects, snapshots and regions |
 | [listings](bugs/listings) | Listings that ended early, and mirrors that deleted files |
 | [metadata-disks](bugs/metadata-disks) | Mirrored logs, key shares and secrets on disks |

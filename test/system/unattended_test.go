@@ -120,10 +120,11 @@ func buildProtectDryRun(w *world) *operation {
 func buildUpdatingSchedule(w *world) *operation {
 	collection := w.chooseCollection()
 	user, project := w.getOwner(collection), projects[slices.Index(collections, collection)]
-	// The update scans nothing, and the run scans only its own collection.
+	// The run saves only its own collection, and the update pins only saved versions.
 	for _, other := range collections {
 		if other != collection && w.getOwner(other) == user {
 			w.runOperation(w.newPublish(user, other, "--move", "--confirm-deletions"), "")
+			w.runOperation(w.newProtect(user, other, ""), "")
 		}
 	}
 	w.writeLeaf(collection, "a/f2", fmt.Sprint("file", w.allocateID()))

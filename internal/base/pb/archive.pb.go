@@ -611,8 +611,10 @@ type InspectRequest struct {
 	// Each makes a kind of omission a warning instead of a failure.
 	AcceptsExcluded   bool `protobuf:"varint,7,opt,name=accepts_excluded,json=acceptsExcluded,proto3" json:"accepts_excluded,omitempty"`
 	AcceptsAttributes bool `protobuf:"varint,8,opt,name=accepts_attributes,json=acceptsAttributes,proto3" json:"accepts_attributes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For the dry run of a protect, which a manager may request too. Skipped entries are not named.
+	IsForProtect  bool `protobuf:"varint,9,opt,name=is_for_protect,json=isForProtect,proto3" json:"is_for_protect,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectRequest) Reset() {
@@ -697,6 +699,13 @@ func (x *InspectRequest) GetAcceptsExcluded() bool {
 func (x *InspectRequest) GetAcceptsAttributes() bool {
 	if x != nil {
 		return x.AcceptsAttributes
+	}
+	return false
+}
+
+func (x *InspectRequest) GetIsForProtect() bool {
+	if x != nil {
+		return x.IsForProtect
 	}
 	return false
 }
@@ -852,7 +861,7 @@ const file_fedstore_v1_archive_proto_rawDesc = "" +
 	"\x04type\x18\x02 \x01(\x0e2\x16.fedstore.v1.EntryTypeR\x04type\x12/\n" +
 	"\x06target\x18\x03 \x01(\v2\x17.fedstore.v1.LinkTargetR\x06target\"H\n" +
 	"\x15ArchivedNodesProgress\x12/\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x19.fedstore.v1.ArchivedNodeR\x05nodes\"\xf3\x02\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x19.fedstore.v1.ArchivedNodeR\x05nodes\"\x99\x03\n" +
 	"\x0eInspectRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -864,7 +873,8 @@ const file_fedstore_v1_archive_proto_rawDesc = "" +
 	"\rfollows_links\x18\x05 \x01(\bR\ffollowsLinks\x12#\n" +
 	"\rfinds_writers\x18\x06 \x01(\bR\ffindsWriters\x12)\n" +
 	"\x10accepts_excluded\x18\a \x01(\bR\x0facceptsExcluded\x12-\n" +
-	"\x12accepts_attributes\x18\b \x01(\bR\x11acceptsAttributesB\x15\n" +
+	"\x12accepts_attributes\x18\b \x01(\bR\x11acceptsAttributes\x12$\n" +
+	"\x0eis_for_protect\x18\t \x01(\bR\fisForProtectB\x15\n" +
 	"\x13_modified_before_ns\"\xba\x02\n" +
 	"\x0fInspectProgress\x12\x1d\n" +
 	"\n" +

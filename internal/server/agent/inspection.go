@@ -33,7 +33,7 @@ type inspection struct {
 // InspectPath implements pb.AgentServer.
 func (a *agent) InspectPath(request *pb.InspectRequest, stream pb.Agent_InspectPathServer) error {
 	ctx := stream.Context()
-	if err := a.requireOwner(ctx); err != nil {
+	if err := a.requireInspector(ctx, request); err != nil {
 		return err
 	}
 	if _, err := a.registry.GetEpoch(ctx); err != nil {
@@ -50,7 +50,9 @@ func (a *agent) InspectPath(request *pb.InspectRequest, stream pb.Agent_InspectP
 	err := a.runScanRequest(ctx, scanRequest, reportWork, func(ctx context.Context, u *indexer.Updater, update indexer.Update) (err error) {
 		i.collection, update.ConfirmsEpoch = update.Collection, true
 		job := &update.Job
-		job.ReportFailure, job.ReportOmission, job.ReportSkipped, job.NamesEveryOmission = i.reportFailure, i.reportOmission, i.reportSkipped, true
+		if job.ReportFailure = i.reportFailure; !request.IsForProtect {
+			job.ReportOmission, job.ReportSkipped, job.NamesEveryOmission = i.reportOmission, i.reportSkipped, true
+		}
 		job.ReportUnstable = func(path string) {
 			i.reportFailure(path, errcode.New(errcode.Corrupt, "it is being written"))
 			a.indexer.QueueChange(u.Name, path, 0)
@@ -72,11 +74,22 @@ func (a *agent) InspectPath(request *pb.InspectRequest, stream pb.Agent_InspectP
 	if err != nil {
 		return err
 	}
-	if isLinkToDirectory(string(collection.Root), string(request.Path)) {
+	if !request.IsForProtect && isLinkToDirectory(string(collection.Root), string(request.Path)) {
 		err := errcode.New(errcode.Other, "it is a symbolic link to a directory, whose files are not archived; name that directory")
 		i.sendProgress(&pb.InspectProgress{Failures: newFileFailures(string(request.Path), err), IsOmission: true})
 	}
 	return stream.Send(&pb.InspectProgress{Position: position})
+}
+
+// requireInspector accepts a manager only for what their protect would reveal.
+func (a *agent) requireInspector(ctx context.Context, request *pb.InspectRequest) error {
+	if request.IsForProtect && !request.FindsWriters && request.ModifiedBeforeNs == nil {
+		manager, err := a.authorizeProtector(ctx, &pb.AuthorizeManagerRequest{Collection: request.Collection, Path: request.Path, OmitsRecord: true})
+		if err != nil || manager != nil {
+			return err
+		}
+	}
+	return a.requireOwner(ctx)
 }
 
 // isLinkToDirectory is false for the root, which may be published through a link.

@@ -31,9 +31,14 @@ func (s jobRunnerServer) WakeJobs(ctx context.Context, request *pb.WakeJobsReque
 		return nil, err
 	}
 	planned := request.PlannedProtect
-	// The core refuses a manager's job that has a region, or is for a project.
-	if planned == nil || manager != nil && (planned.Name != collection.Name || planned.Region != "") {
+	// The core refuses a manager's job for a project.
+	if planned == nil || manager != nil && planned.Name != collection.Name {
 		return &pb.Empty{}, nil
+	}
+	if manager != nil {
+		if err := checkManagerRequest(&pb.ProtectRequest{Name: planned.Name, Region: planned.Region, RetainUntilNs: planned.RetainUntilNs}); err != nil {
+			return nil, err
+		}
 	}
 	return &pb.Empty{}, s.jobs.CheckPlannedProtect(ctx, planned)
 }

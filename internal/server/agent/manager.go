@@ -27,15 +27,19 @@ func (a *agent) authorizeProtector(ctx context.Context, request *pb.AuthorizeMan
 	return request.Subject, err
 }
 
-// requireProtector returns a context whose calls end with the caller's role as a manager. A manager sets no region and no
-// retention, because the owner could not undo those.
+// requireProtector returns a context whose calls end with the caller's role as a manager.
 func (a *agent) requireProtector(ctx context.Context, request *pb.ProtectRequest) (context.Context, error) {
 	manager, err := a.authorizeProtector(ctx, &pb.AuthorizeManagerRequest{Collection: request.Name, Path: request.Path})
-	switch {
-	case err != nil || manager == nil:
+	if err != nil || manager == nil {
 		return ctx, err
-	case request.Region != "" || request.RetainUntilNs != 0:
-		return ctx, errcode.New(errcode.Denied, "only the owner of collection %q sets a region or a retention", request.Name)
 	}
-	return commandorder.SetManager(ctx, manager), nil
+	return commandorder.SetManager(ctx, manager), checkManagerRequest(request)
+}
+
+// checkManagerRequest refuses a region and a retention, because the owner could not undo those.
+func checkManagerRequest(request *pb.ProtectRequest) error {
+	if request.Region != "" || request.RetainUntilNs != 0 {
+		return errcode.New(errcode.Denied, "only the owner of collection %q sets a region or a retention", request.Name)
+	}
+	return nil
 }

@@ -14,4 +14,4 @@ path when it is woken, and the core the user's role.
 **Cost.** One listing when a job for a path starts.
 
 **Tests.** `TestScheduleAddsNoExcludedFileToItsProject`, `TestWaitForAnOverdueScheduleAwaitsItsNextRun`,
-`TestJobThatCanOnlyFailIsRefused`.
+`TestJobThatCanOnlyFailIsRefused`. Scripts: `schedule_shares_new_file_of_unprotected_directory.py`, `dry_run_accepts_what_protect_refuses.py`.

@@ -59,7 +59,7 @@ func (r *runResult) addUpdate(response *pb.ProjectResponse) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.result.Progress.WorkCount++
-	r.addFindings(response.Failures, nil, response.Positions)
+	r.addFindings(response.Failures, response.Warnings, response.Positions)
 }
 
 // addFindings requires r.mutex.

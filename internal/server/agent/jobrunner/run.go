@@ -3,11 +3,7 @@ package jobrunner
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"os"
-	"os/exec"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -38,53 +34,58 @@ const (
 	maxExpansion = 2
 	// updateTimeout bounds the silence of a core that updates a project.
 	updateTimeout = 45 * time.Second
-	// failureCommandTimeout bounds the agent's job_failure_command.
-	failureCommandTimeout = time.Minute
 )
 
 var attemptBackoff = retry.Backoff{MinDelay: 200 * time.Millisecond, MaxDelay: 30 * time.Second}
 
-// runJob makes attempts until the current run of job has ended. It returns a log index that includes that end.
-func (r *Runner) runJob(ctx context.Context, job *pb.Job, lock *jobLock) (logIndex uint64, _ error) {
+// runJob makes attempts until the current run of job has ended. It returns the status of job after that, or nil with an error.
+func (r *Runner) runJob(ctx context.Context, job *pb.Job, lock *jobLock) (*pb.JobStatus, error) {
 	key, lastProgress, failureCount := &pb.JobKey{CollectionId: job.Options.CollectionId, JobId: job.Id}, time.Now(), 0
+	startTime, outages := time.Now(), &outageMonitor{runner: r, job: job}
+	outages.setDueTime(startTime)
 	for {
 		attempt, err := protect.CallCore(ctx, r.core.BeginJobAttempt, key)
-		if err == nil {
+		if errcode.Get(err) == errcode.Unavailable && ctx.Err() == nil {
+			outages.recordOutage(ctx, errcode.FromRPC(err))
+		} else if err == nil {
 			result := newRunResult(attempt.Job.CurrentRun.GetResult())
 			err = r.runAttempt(ctx, attempt, lock, result)
+			if ctx.Err() != nil {
+				return nil, ctx.Err()
+			}
 			if result.hasSavedData() {
 				lastProgress, failureCount = time.Now(), 0
+				outages.setDueTime(lastProgress)
 			}
-			interval := time.Duration(job.Options.IntervalNs)
-			endsRun := errcode.Get(err) != errcode.Unavailable || interval != 0 && time.Since(lastProgress) > min(interval, maxScheduleOutage)
-			if logIndex, err = r.reportResult(ctx, attempt, result.getResult(err), endsRun); err == nil && endsRun {
-				return logIndex, nil
+			if limit := getOutageLimit(job); errcode.Get(err) != errcode.Unavailable || limit != 0 && time.Since(lastProgress) > limit {
+				outages.setDueTime(time.Now().Add(max(0, time.Duration(job.Options.IntervalNs)-time.Since(startTime))))
+				return r.endRun(ctx, attempt, result.getResult(err), outages)
 			}
+			_, err = r.sendReport(ctx, attempt, result.getResult(err), false)
 		}
 		if err != nil && errcode.Get(err) != errcode.Unavailable {
-			return logIndex, errcode.FromRPC(err)
+			return nil, errcode.FromRPC(err)
 		}
 		if err := attemptBackoff.WaitBeforeRetry(ctx, failureCount); err != nil {
-			return logIndex, err
+			return nil, err
 		}
 		failureCount++
 	}
 }
 
-// reportResult ends an attempt. The end of a run is repeated until the log has it, since another attempt would save the
-// files again that have changed meanwhile.
-func (r *Runner) reportResult(ctx context.Context, attempt *pb.JobAttempt, result *pb.JobResult, endsRun bool) (logIndex uint64, _ error) {
-	if ctx.Err() != nil {
-		return 0, ctx.Err()
+// endRun repeats its report until the log has it, since another attempt would save the files again that have changed meanwhile.
+// It announces a failure without waiting for that.
+func (r *Runner) endRun(ctx context.Context, attempt *pb.JobAttempt, result *pb.JobResult, outages *outageMonitor) (*pb.JobStatus, error) {
+	status, err := r.sendReport(ctx, attempt, result, true)
+	isLogged := err == nil && status.Job.LastRun.GetAttemptIndex() == attempt.LogIndex
+	if (isLogged || errcode.Get(err) == errcode.Unavailable && ctx.Err() == nil) && (result.Error != nil || result.FailureCount > 0) {
+		r.announceFailure(ctx, attempt.Job, describeFailure(result))
 	}
-	status, err := r.sendReport(ctx, attempt, result, endsRun)
-	for endsRun && errcode.Get(err) == errcode.Unavailable && timing.Sleep(ctx, listRetryDelay) == nil {
-		status, err = r.sendReport(ctx, attempt, result, endsRun)
+	for errcode.Get(err) == errcode.Unavailable && timing.Sleep(ctx, listRetryDelay) == nil {
+		outages.recordOutage(ctx, errcode.FromRPC(err))
+		status, err = r.sendReport(ctx, attempt, result, true)
 	}
-	if err == nil && status.Job.LastRun.GetAttemptIndex() == attempt.LogIndex && (result.Error != nil || result.FailureCount > 0) {
-		r.announceFailure(ctx, attempt.Job, result)
-	}
-	return status.GetLogIndex(), err
+	return status, errcode.FromRPC(err)
 }
 
 func (r *Runner) sendReport(ctx context.Context, attempt *pb.JobAttempt, result *pb.JobResult, endsRun bool) (*pb.JobStatus, error) {
@@ -132,7 +133,7 @@ func (r *Runner) runAttempt(ctx context.Context, attempt *pb.JobAttempt, lock *j
 	if err == nil && job.Options.IsForProject {
 		err = r.checkOtherItems(ctx, job)
 	}
-	// The project gets no version that the run has failed to save.
+	// The core pins only versions that a snapshot has saved.
 	if err == nil && job.Options.UpdatedProject != "" && result.getResult(nil).FailureCount == 0 {
 		err = r.updateProject(ctx, job, result)
 	}
@@ -200,21 +201,3 @@ func (r *Runner) updateProject(ctx context.Context, job *pb.Job, result *runResu
 }
 
 func formatTarget(job *pb.Job) string { return job.Options.Name + ":" + string(job.Options.Path) }
-
-// announceFailure runs the agent's job_failure_command, if it has one.
-func (r *Runner) announceFailure(ctx context.Context, job *pb.Job, result *pb.JobResult) {
-	message := cmp.Or(result.Error.GetMessage(), fmt.Sprintf("%d files failed", result.FailureCount))
-	r.runtime.Logger.Error("a job has failed", "job_id", job.Id, "target", formatTarget(job), "error", message)
-	arguments := r.runtime.Config.JobFailureCommand
-	if len(arguments) == 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, failureCommandTimeout)
-	defer cancel()
-	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
-	command.Env = append(os.Environ(), fmt.Sprint("FEDSTORE_JOB_ID=", job.Id), "FEDSTORE_JOB_TARGET="+formatTarget(job),
-		"FEDSTORE_JOB_ERROR="+strings.ReplaceAll(message, "\x00", ""))
-	if err := command.Run(); err != nil {
-		r.runtime.Logger.Error("job_failure_command has failed", "job_id", job.Id, "error", err)
-	}
-}

@@ -7,6 +7,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,6 +43,8 @@ type Runner struct {
 	mutex sync.Mutex
 	// minLogIndex is the index of the durability group that the next listing must include.
 	minLogIndex uint64
+	// listedJobs has the last known status of each part of a job.
+	listedJobs map[partKey]listedJob
 	// stops has the parts of jobs that have a goroutine.
 	stops map[partKey]context.CancelFunc
 	// jobLocks has, by job ID, the lock that lets one of its parts run at a time.
@@ -51,6 +55,17 @@ type Runner struct {
 type partKey struct{ jobID, collectionID uint64 }
 
 func getPartKey(job *pb.Job) partKey { return partKey{job.Id, job.Options.CollectionId} }
+
+func comparePartKeys(a, b partKey) int {
+	return cmp.Or(cmp.Compare(a.collectionID, b.collectionID), cmp.Compare(a.jobID, b.jobID))
+}
+
+type listedJob struct {
+	status   *pb.JobStatus
+	listTime time.Time
+}
+
+func (l listedJob) isActive() bool { return l.status.GetDueNs() != 0 }
 
 type jobLock struct {
 	*semaphore.Weighted
@@ -63,6 +78,7 @@ func NewRunner(registry *collections.Registry, protects *protectjob.Service) *Ru
 	return &Runner{
 		runtime: registry.Runtime, registry: registry, protects: protects, core: pb.NewJobsClient(registry.Runtime.Core),
 		wakeUps: make(chan struct{}, 1), stops: map[partKey]context.CancelFunc{}, jobLocks: map[uint64]*jobLock{},
+		listedJobs: map[partKey]listedJob{},
 	}
 }
 
@@ -96,18 +112,38 @@ func (r *Runner) RunJobs(ctx context.Context) {
 	}
 }
 
-// startDueJobs also stops the runs of jobs that have ended. It returns the time until the next listing.
+// startDueJobs also stops the runs of jobs that have ended. It returns the time until the next listing. If the listing fails,
+// it starts the jobs that are due by the last one, so that they notice an outage.
 func (r *Runner) startDueJobs(ctx context.Context) (time.Duration, error) {
-	statuses, err := r.listJobs(ctx)
+	r.mutex.Lock()
+	minLogIndex := max(r.minLogIndex, 1)
+	r.mutex.Unlock()
+	statuses, err := r.listJobs(ctx, minLogIndex)
+	r.mutex.Lock()
+	hasMissingJobs := len(r.findMissingJobs(statuses)) > 0
+	r.mutex.Unlock()
+	if err == nil && hasMissingJobs {
+		statuses, err = r.listJobs(ctx, 0) // The replica may have been stale.
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if err == nil {
+		r.announceFences(statuses)
+		clear(r.listedJobs)
+		for _, status := range statuses {
+			r.listedJobs[getPartKey(status.Job)] = listedJob{status, time.Now()}
+		}
+	} else if errcode.Get(err) != errcode.Unavailable {
+		return 0, err
+	}
 	delay := listInterval
-	for _, status := range statuses {
-		job, dueDelay := status.Job, time.Duration(status.DueNs-status.NowNs)
-		switch stop := r.stops[getPartKey(job)]; {
-		case stop != nil && status.DueNs == 0 && job.End != pb.JobEnd_JOB_END_FINISHED:
+	for _, key := range slices.SortedFunc(maps.Keys(r.listedJobs), comparePartKeys) {
+		listed := r.listedJobs[key]
+		job, dueDelay := listed.status.Job, time.Duration(listed.status.DueNs-listed.status.NowNs)-time.Since(listed.listTime)
+		switch stop := r.stops[key]; {
+		case stop != nil && !listed.isActive() && job.End != pb.JobEnd_JOB_END_FINISHED:
 			stop()
-		case stop != nil || job.End != pb.JobEnd_JOB_END_NONE:
+		case stop != nil || job.End != pb.JobEnd_JOB_END_NONE || err != nil && !listed.isActive():
 		case dueDelay > 0:
 			delay = min(delay, dueDelay)
 		default: // The first call for a fenced job logs its end.
@@ -125,18 +161,22 @@ func (r *Runner) startJob(ctx context.Context, job *pb.Job) {
 	lock.partCount++
 	r.registry.StartBackground(func(context.Context) {
 		defer stop()
-		logIndex, err := r.runJob(ctx, job, lock)
+		status, err := r.runJob(ctx, job, lock)
 		if err != nil && ctx.Err() == nil {
 			r.runtime.Logger.Warn("a job cannot run", "job_id", job.Id, "error", err)
 			_ = timing.Sleep(ctx, getRefusalDelay(err)) // The job keeps its entry meanwhile.
 		}
 		r.mutex.Lock()
 		delete(r.stops, getPartKey(job))
+		// Only a listing records a fence, because it announces that.
+		if status != nil && status.State != pb.JobState_JOB_STATE_FENCED && r.listedJobs[getPartKey(job)].isActive() {
+			r.listedJobs[getPartKey(job)] = listedJob{status, time.Now()}
+		}
 		if lock.partCount--; lock.partCount == 0 {
 			delete(r.jobLocks, job.Id)
 		}
 		r.mutex.Unlock()
-		r.WakeUp(logIndex)
+		r.WakeUp(status.GetLogIndex())
 	})
 }
 
@@ -148,16 +188,15 @@ func getRefusalDelay(err error) time.Duration {
 	return listInterval
 }
 
-func (r *Runner) listJobs(ctx context.Context) (statuses []*pb.JobStatus, _ error) {
+// listJobs is linearizable if minLogIndex is 0.
+func (r *Runner) listJobs(ctx context.Context, minLogIndex uint64) (statuses []*pb.JobStatus, _ error) {
 	if version.Decode(r.runtime.Trust.GetRegistry().GetFederationVersion()) < version.V4 {
 		return nil, nil
 	}
 	if !r.registry.HasOwner() {
 		return nil, errcode.New(errcode.Unavailable, "the agent does not know its collections yet")
 	}
-	r.mutex.Lock()
-	request := &pb.ListJobsRequest{MinLogIndex: max(r.minLogIndex, 1)}
-	r.mutex.Unlock()
+	request := &pb.ListJobsRequest{MinLogIndex: minLogIndex}
 	for _, collection := range r.registry.ListCollections() {
 		if !r.registry.IsTransferred(collection) {
 			request.JobCollectionIds = append(request.JobCollectionIds, collection.Id)

@@ -73,7 +73,8 @@ func findFence(access kv.Reader, job *pb.Job, collection *pb.Collection, logInde
 		return "the metadata was restored from a backup, which may lack a cancellation or an unprotect", nil
 	case collection.TransferCount != job.TransferCount || !job.IsByManager && collection.Owner != creator.GetAddress():
 		return "its collection was transferred", nil
-	case collection.Incarnation != job.Incarnation || collection.Unpublished:
+	// The job of a project may begin with an unpublished collection, whose pinned copies it checks.
+	case collection.Incarnation != job.Incarnation || collection.Unpublished && !job.Options.IsForProject:
 		return "its collection was unpublished", nil
 	case collection.MoveCount != job.MoveCount:
 		return "its collection was moved", nil

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/index"
@@ -53,6 +54,16 @@ func (f *Finder) Close() (err error) {
 		err = errors.Join(err, cursor.Close())
 	}
 	return err
+}
+
+// HasItemWithin reports whether a project has an item in the subtree at path. Close reports a failed read.
+func (f *Finder) HasItemWithin(path []byte) bool {
+	for _, cursor := range f.cursors {
+		for range names.WalkSubtree(cursor, path, nil) {
+			return true
+		}
+	}
+	return false
 }
 
 // ListProjectNames returns the projects that have an item with the path and hash of file.

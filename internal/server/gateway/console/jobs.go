@@ -18,8 +18,8 @@ const jobsPath = PathPrefix + "/jobs"
 type jobRow struct {
 	client.Job
 	// Class is that of the state's badge.
-	Class    string
-	IsActive bool
+	Class         string
+	IsCancellable bool
 	// LostCount is that of the job's last snapshot.
 	LostCount uint64
 }
@@ -69,8 +69,16 @@ func showJobs(ctx context.Context, e *exchange) (err error) {
 		return err
 	}
 	classes := map[string]string{"succeeded": "good", "failing": "bad", "overdue": "bad", "failed": "bad", "fenced": "warning"}
+	failingCount := 0
 	for _, job := range slices.Backward(jobs) {
-		view.Rows = append(view.Rows, jobRow{Job: job, Class: classes[job.State], IsActive: isJobActive(job)})
+		row := jobRow{Job: job, Class: classes[job.State], IsCancellable: isJobActive(job) || job.State == "fenced" && job.Interval != 0}
+		if job.IsFailing {
+			row.Class = "bad"
+			view.Rows = slices.Insert(view.Rows, failingCount, row)
+			failingCount++
+		} else {
+			view.Rows = append(view.Rows, row)
+		}
 	}
 	e.addLostCounts(ctx, view.Rows)
 	return e.renderPage("jobs", "Jobs", view)

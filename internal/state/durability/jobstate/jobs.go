@@ -3,6 +3,7 @@ package jobstate
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 )
 
@@ -135,7 +137,7 @@ func CreateJob(t *keyspace.Transaction, job *pb.Job) (hasReplaced bool, _ error)
 	} else if len(active) >= MaxActiveCount {
 		return false, errTooManyJobs
 	}
-	for _, old := range ended[:max(0, len(ended)-maxEndedCount)] {
+	for _, old := range selectExpiredJobs(ended, t.Entry.Version) {
 		err = errors.Join(err, t.DeleteKey(encodeJobKey(old.Options.CollectionId, old.Id)))
 	}
 	job.Id, job.CreatedNs = t.Entry.Index, t.Entry.TimeNanos
@@ -143,9 +145,36 @@ func CreateJob(t *keyspace.Transaction, job *pb.Job) (hasReplaced bool, _ error)
 	return hasReplaced, errors.Join(err, saveJob(t, job))
 }
 
-// CancelJob ends the job or the schedule of request. A job that has ended stays as it is.
+// selectExpiredJobs returns those of ended, which ascend by ID, that exceed maxEndedCount. From version.V5 on, those with the oldest
+// reports do. A schedule can end long after its last report, so it competes only with schedules.
+func selectExpiredJobs(ended []*pb.Job, activeVersion uint32) (expired []*pb.Job) {
+	if activeVersion < version.V5 {
+		return ended[:max(0, len(ended)-maxEndedCount)]
+	}
+	getReportTime := func(job *pb.Job) int64 { return cmp.Or(job.CurrentRun, job.LastRun).GetReportNs() }
+	slices.SortStableFunc(ended, func(a, b *pb.Job) int { return cmp.Compare(getReportTime(a), getReportTime(b)) })
+	countByIsSchedule := map[bool]int{}
+	for _, job := range slices.Backward(ended) {
+		isSchedule := job.Options.IntervalNs != 0
+		if countByIsSchedule[isSchedule]++; countByIsSchedule[isSchedule] > maxEndedCount {
+			expired = append(expired, job)
+		}
+	}
+	return expired
+}
+
+// CancelJob ends the job or the schedule of request. A job that has ended stays as it is, except that from version.V5 on a fenced
+// schedule becomes cancelled, which ends its alert.
 func CancelJob(t *keyspace.Transaction, request *pb.CancelJobRequest) error {
 	if request.JobId != 0 {
+		job, err := GetJob(t.Tx, request.JobCollectionId, request.JobId)
+		if err != nil {
+			return err
+		}
+		if job.End == pb.JobEnd_JOB_END_FENCED && job.Options.IntervalNs != 0 && t.Entry.Version >= version.V5 {
+			job.End = pb.JobEnd_JOB_END_CANCELLED
+			return saveJob(t, job)
+		}
 		return EndJob(t, request.JobCollectionId, request.JobId, pb.JobEnd_JOB_END_CANCELLED)
 	}
 	active, _, err := ListJobs(t.Tx, request.JobCollectionId)

@@ -67,6 +67,8 @@ type itemSource struct {
 	archive   *consensus.View
 	entries   *archived.Cursor
 	pathRules sharing.PathRules
+	// schedule is set in the update of a schedule.
+	schedule *scheduledUpdate
 	// directories holds the items above selectors that the change has already made directories.
 	directories map[string]bool
 
@@ -181,6 +183,9 @@ func (c *itemChange) openSource(ctx context.Context, collection *pb.Collection) 
 func (c *itemChange) closeSources() (err error) {
 	for name, source := range c.sources {
 		err = errors.Join(err, source.entries.Close())
+		if source.schedule != nil {
+			err = errors.Join(err, source.schedule.tree.Close())
+		}
 		source.view.Close()
 		source.archive.Close()
 		delete(c.sources, name)

@@ -125,10 +125,13 @@ func (s *itemSource) scanSource(ctx context.Context, path []byte, visit func(*pb
 	}
 	for range names.WalkSubtree(s.entries, path, nil) {
 		file, err := s.entries.GetFile()
-		if err != nil {
-			return err
+		if err == nil && s.schedule != nil {
+			file, err = s.schedule.findSavedVersion(file)
 		}
-		if err := visit(file); err != nil {
+		if err == nil && file != nil {
+			err = visit(file)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -194,7 +194,7 @@ func (m *itemMerge) mergeFile(ctx context.Context, file *pb.FileVersion) (isNew 
 		}
 	}
 	m.selected.countFile(file)
-	return m.pinVersion(ctx, file, old)
+	return m.pinCurrentVersion(ctx, file, old)
 }
 
 // mergeItem merges m.item, for which the source has given no version.
@@ -208,20 +208,29 @@ func (m *itemMerge) mergeItem(ctx context.Context) error {
 	case policySkip:
 		return nil
 	case policyMirror:
-		return m.dropItem(ctx, old)
+		if isDeferred, err := m.schedule.defersDeletion(old.file); err != nil {
+			return err
+		} else if !isDeferred {
+			return m.dropItem(ctx, old)
+		}
 	case policyRefresh:
 		entry, err := findEntry(m.entries, old.file.Path)
 		if err != nil {
 			return err
 		}
 		if entry != nil && (entry.Type == old.file.Type || !entry.Type.IsDirectory() && !old.file.Type.IsDirectory()) {
-			if isNew, err := m.pinVersion(ctx, entry, old); err != nil || !isNew {
+			if isNew, err := m.pinCurrentVersion(ctx, entry, old); err != nil || !isNew {
 				return err
 			}
 			return m.stage.addFile(ctx, m.collection, entry)
 		}
 	case policyKeep:
 	}
+	return m.keepItem(ctx, old)
+}
+
+// keepItem drops old only if the source has a file above it.
+func (m *itemMerge) keepItem(ctx context.Context, old leaf) error {
 	if i := m.findEnclosingLeaf(old.file.Path); i >= 0 && m.leaves[i].itemVersion == 0 &&
 		!m.leaves[i].file.Type.IsDirectory() {
 		return m.dropItem(ctx, old)

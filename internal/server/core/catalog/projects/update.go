@@ -151,6 +151,11 @@ func (s *itemSource) stageUpdate(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if s.message.JobId != 0 {
+		if err := s.openScheduledUpdate(); err != nil {
+			return err
+		}
+	}
 	// A schedule's update takes no version from a path that its run has left out.
 	var exclusions *jobstate.Exclusions
 	if s.message.JobId != 0 && s.message.JobCollectionId == s.collection.Id {

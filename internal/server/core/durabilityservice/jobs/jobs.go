@@ -34,6 +34,8 @@ const (
 	minLimitBytesPerSecond = 125_000
 	// maxPartCount bounds the collections of one job.
 	maxPartCount = 1024
+	// maxFenceAlertDuration follows the first missed run of a fenced schedule, whose creator may no longer be able to cancel it.
+	maxFenceAlertDuration = 30 * 24 * time.Hour
 )
 
 type service struct {
@@ -87,7 +89,7 @@ func validateOptions(options *pb.JobOptions, collection *pb.Collection) error {
 	}
 	interval := time.Duration(options.IntervalNs)
 	switch {
-	case collection.Unpublished:
+	case collection.Unpublished && !options.IsForProject:
 		return errcode.New(errcode.NotFound, "collection %q is unpublished, so it has nothing to protect", collection.Name)
 	case options.IsForProject != (options.Name != collection.Name),
 		options.IsForProject && !names.IsWithin(options.Path, []byte(collection.Name)):
@@ -201,26 +203,30 @@ func (s *service) getStatus(job *pb.Job) (*pb.JobStatus, error) {
 	return status, err
 }
 
+// authorizeCancellation accepts the creator of a job without a role, since its loss leaves a fenced schedule.
+func (s *service) authorizeCancellation(user principal.Principal, request *pb.CancelJobRequest) error {
+	job, jobErr := jobstate.GetJob(s.replica.GetReader(raftgroup.Durability), request.JobCollectionId, request.JobId)
+	if jobErr == nil && jobstate.GetCreator(job) == user.GetAddress() {
+		return nil
+	}
+	collection, err := s.getManagedCollection(user, request.JobCollectionId)
+	if err != nil || request.JobId == 0 || collection.Owner == user.GetAddress() {
+		return err
+	}
+	return cmp.Or(jobErr, errcode.New(errcode.NotFound, "job %d does not exist", request.JobId))
+}
+
 // CancelJob returns a status without a job if request names a path that has no schedule.
 func (s *service) CancelJob(ctx context.Context, request *pb.CancelJobRequest) (*pb.JobStatus, error) {
 	user, err := s.confirmUser(ctx)
 	if err != nil {
 		return nil, err
 	}
-	collection, err := s.getManagedCollection(user, request.JobCollectionId)
-	if err := cmp.Or(err, names.ValidateTargetPath(request.SchedulePath)); err != nil {
+	if err := cmp.Or(s.authorizeCancellation(user, request), names.ValidateTargetPath(request.SchedulePath)); err != nil {
 		return nil, err
 	}
-	if request.ScheduleCreator = user.GetAddress(); request.JobId != 0 && collection.Owner != user.GetAddress() {
-		job, err := jobstate.GetJob(s.replica.GetReader(raftgroup.Durability), collection.Id, request.JobId)
-		if err != nil {
-			return nil, err
-		}
-		if jobstate.GetCreator(job) != user.GetAddress() {
-			return nil, errcode.New(errcode.NotFound, "job %d does not exist", request.JobId)
-		}
-	}
-	cancelled, err := s.proposeCommand(ctx, &pb.JobCommand{CollectionId: collection.Id, Command: &pb.JobCommand_CancelJob{CancelJob: request}})
+	request.ScheduleCreator = user.GetAddress()
+	cancelled, err := s.proposeCommand(ctx, &pb.JobCommand{CollectionId: request.JobCollectionId, Command: &pb.JobCommand_CancelJob{CancelJob: request}})
 	if err != nil || cancelled == nil {
 		return &pb.JobStatus{}, err
 	}
@@ -341,33 +347,57 @@ func (s *service) ReportJob(ctx context.Context, report *pb.JobReport) (*pb.JobS
 	return s.getStatus(reported.Job)
 }
 
+// needsReplacement reports whether status is that of a fenced schedule whose path none of later covers. later ascends by collection.
+func needsReplacement(status *pb.JobStatus, later []*pb.JobStatus) bool {
+	options := status.Job.Options
+	if status.State != pb.JobState_JOB_STATE_FENCED || options.IntervalNs == 0 ||
+		time.Duration(status.NowNs-jobstate.GetDueTime(status.Job)) > maxFenceAlertDuration {
+		return false
+	}
+	for _, other := range later {
+		if other.Job.Options.CollectionId != options.CollectionId {
+			break
+		}
+		if other.Job.Options.IntervalNs != 0 && names.IsWithin(options.Path, other.Job.Options.Path) {
+			return false
+		}
+	}
+	return true
+}
+
 // collectMetrics covers the jobs of the site's users. The core exports them, because a dead agent cannot.
 func (s *service) collectMetrics(_ context.Context, samples node.Samples) error {
 	counts, failingCount := map[pb.JobState]int{}, 0
+	var statuses []*pb.JobStatus
+	collectionNames := map[uint64]string{}
 	err := s.scanStatuses(0, func(status *pb.JobStatus, collection *pb.Collection) {
+		statuses, collectionNames[collection.Id] = append(statuses, status), collection.Name
+	})
+	for i, status := range statuses {
 		job := status.Job
 		if job.Creator.GetSite() != s.site {
-			return
+			continue
 		}
 		counts[status.State]++
-		if !jobstatus.IsActive(status) {
-			return
+		isFenced := needsReplacement(status, statuses[i+1:])
+		if !isFenced && !jobstatus.IsActive(status) {
+			continue
 		}
-		isFailing := status.State == pb.JobState_JOB_STATE_OVERDUE || !jobstate.HasSucceeded(job.LastRun.GetResult())
+		isFailing := isFenced || status.State == pb.JobState_JOB_STATE_OVERDUE || !jobstate.HasSucceeded(job.LastRun.GetResult())
 		if isFailing {
 			failingCount++
 		}
 		if job.Options.IntervalNs == 0 {
-			return
+			continue
 		}
-		labels := []string{"collection", collection.Name, "job_id", strconv.FormatUint(job.Id, 10)}
+		labels := []string{"collection", collectionNames[job.Options.CollectionId], "job_id", strconv.FormatUint(job.Id, 10)}
 		age := time.Duration(status.NowNs - cmp.Or(job.LastSuccessNs, job.CreatedNs))
 		samples.AddGauge("schedule_success_age_seconds",
 			"Time since the start of a schedule's last run without a failure, or since its creation.", age.Seconds(), labels...)
 		samples.AddGauge("schedule_interval_seconds", "The interval of a schedule.", time.Duration(job.Options.IntervalNs).Seconds(), labels...)
-		samples.AddFlag("schedule_failing", "Whether a schedule is overdue, or its last run has failed.", isFailing, labels...)
-	})
-	samples.AddGauge("jobs_failing", "Active jobs that are overdue, or whose last run has failed.", float64(failingCount))
+		samples.AddFlag("schedule_failing", "Whether a schedule is overdue or fenced, or its last run has failed.", isFailing, labels...)
+	}
+	samples.AddGauge("jobs_failing", "Active jobs that are overdue or whose last run has failed, and fenced schedules.", float64(failingCount))
 	for number, name := range pb.JobState_name {
 		samples.AddGauge("jobs", "Detached and scheduled protects of this site's users.", float64(counts[pb.JobState(number)]),
 			"state", strings.ToLower(strings.TrimPrefix(name, "JOB_STATE_")))

@@ -34,7 +34,7 @@ type copyUpdate struct {
 func (s *Service) updateAllCopies(
 	ctx context.Context, collection *pb.Collection, request *pb.UpdateCopiesRequest, send func(*pb.UpdateCopiesProgress) error,
 ) error {
-	hasJobs, isRefused, err := s.updateJobExclusion(ctx, collection.Id, request)
+	hasJobs, isRefused, err := s.updateJobExclusion(ctx, collection, request)
 	if err != nil {
 		return err
 	}

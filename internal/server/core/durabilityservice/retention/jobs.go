@@ -2,18 +2,24 @@ package retention
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/server/core/projectpins"
 	"github.com/fedstore/fedstore/internal/state/durability/jobstate"
+	"github.com/fedstore/fedstore/internal/state/index"
 )
 
 // updateJobExclusion precedes the batches of request, so that no job of the collection saves what they release. It reports
-// whether the collection has an active job, and whether it has left the jobs unchanged because every copy will be refused.
+// whether it concerns an active job of the collection, and whether it has left the jobs unchanged because no copy will be released.
 func (s *Service) updateJobExclusion(
-	ctx context.Context, collectionID uint64, request *pb.UpdateCopiesRequest,
+	ctx context.Context, collection *pb.Collection, request *pb.UpdateCopiesRequest,
 ) (hasJobs, isRefused bool, _ error) {
+	collectionID := collection.Id
 	active, _, err := jobstate.ListJobs(s.replica.GetReader(raftgroup.Durability), collectionID)
 	if err != nil || len(active) == 0 {
 		return false, false, err
@@ -22,6 +28,12 @@ func (s *Service) updateJobExclusion(
 		if isRefused, err := s.predictWholeRefusal(collectionID, request); isRefused || err != nil {
 			return true, isRefused, err
 		}
+		// An exclusion fences the jobs of projects, which a mistyped path must not do.
+		if slices.ContainsFunc(active, func(job *pb.Job) bool { return job.Options.IsForProject }) {
+			if isKnown, err := s.isPathKnown(ctx, collection, request.Path); !isKnown || err != nil {
+				return false, true, err
+			}
+		}
 	}
 	path := append([]byte{}, request.Path...) // A nil path would leave the command empty.
 	command := &pb.JobCommand{CollectionId: collectionID, Command: &pb.JobCommand_IncludeInJobs{IncludeInJobs: path}}
@@ -29,6 +41,36 @@ func (s *Service) updateJobExclusion(
 		command.Command = &pb.JobCommand_ExcludeFromJobs{ExcludeFromJobs: path}
 	}
 	return true, false, s.replica.ProposeAndApply(ctx, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_Job{Job: command}})
+}
+
+// isPathKnown reports whether the subtree at path has a copy, an entry in the index or an item of a project.
+func (s *Service) isPathKnown(ctx context.Context, collection *pb.Collection, path []byte) (_ bool, err error) {
+	files, err := listCopies(s.replica.GetReader(raftgroup.Durability), collection.Id, path, &pb.FileVersion{})
+	if err != nil || len(files) > 0 {
+		return err == nil, err
+	}
+	shardID := raftgroup.GetIndexID(collection.Shard)
+	if err := s.replica.WaitLinearizable(ctx, raftgroup.Access, shardID); err != nil {
+		return false, err
+	}
+	shard := s.replica.GetReader(shardID)
+	entries, err := index.NewEntryCursor(shard, collection.Id)
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, entries.Close()) }()
+	for range names.WalkSubtree(entries, path, nil) {
+		return true, nil
+	}
+	projects, err := projectpins.ListProjects(s.replica.GetReader(raftgroup.Access), collection.Id)
+	if err != nil {
+		return false, err
+	}
+	finder, err := projectpins.NewFinder(shard, collection.Id, projects, s.loadVisibility)
+	if err != nil {
+		return false, err
+	}
+	return finder.HasItemWithin(path), finder.Close()
 }
 
 // predictWholeRefusal reports whether the path of request has copies, and predictRefusal holds for all of them.

@@ -1,0 +1,93 @@
+package jobs
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+)
+
+// startSlowUpdatingRun returns once the first run of a schedule that updates project "study" has scanned, and is uploading.
+func (f *fixture) startSlowUpdatingRun(target string) (jobID string) {
+	f.writeFile("raw/slow", simtest.GenerateBytes(1, 2e6))
+	jobID = f.startJob(target, "--every", "2m", "--update-project", "study", "--limit-mbit", "1", "--detach")
+	for f.getJob(jobID).DoneBytes == 0 {
+		time.Sleep(time.Second)
+	}
+	return jobID
+}
+
+func (f *fixture) createSavedProject(paths ...string) {
+	f.runCommand(0, "project", "create", "study")
+	f.runCommand(0, append([]string{"project", "add", "study"}, paths...)...)
+	f.runCommand(0, "protect", "study:")
+}
+
+func (f *fixture) readSharedCopy(path string) string {
+	f.t.Helper()
+	return string(f.runCommand(0, "cat", "study:"+path, "--source", "durable").Stdout)
+}
+
+func TestSchedulePinsTheVersionsOfItsRun(t *testing.T) {
+	runFixture(t, newSmallFiles(), func(f *fixture) {
+		f.createSavedProject("data:raw", "data:kept")
+		for _, path := range []string{"raw/a", "raw/added", "kept"} {
+			f.writeFile(path, []byte("saved"))
+		}
+		require.NoError(f.t, os.Symlink("deep", filepath.Join(f.root, "raw/link")))
+		jobID := f.startSlowUpdatingRun("data:")
+		for _, path := range []string{"raw/a", "raw/added", "kept", "raw/late", "raw/deep/late"} {
+			f.writeFile(path, []byte("written during the upload"))
+		}
+		require.NoError(f.t, os.Rename(filepath.Join(f.root, "raw/deep/b"), filepath.Join(f.root, "raw/deep/renamed")))
+		f.runCommand(0, "job", "wait", jobID)
+
+		require.Empty(f.t, string(f.runCommand(0, "find", "study:", "--unprotected").Stdout))
+		for _, path := range []string{"raw/a", "raw/added", "kept"} {
+			require.Equal(f.t, "saved", f.readSharedCopy("data/"+path), path)
+		}
+		require.Equal(f.t, "b", f.readSharedCopy("data/raw/deep/b"))
+
+		time.Sleep(2 * time.Minute)
+		f.runCommand(0, "job", "wait", jobID)
+		require.Equal(f.t, "written during the upload", f.readSharedCopy("data/raw/late"))
+		require.Equal(f.t, "b", f.readSharedCopy("data/raw/deep/renamed"))
+		f.runCommand(3, "stat", "study:data/raw/deep/b")
+	})
+}
+
+func TestScheduleDoesNotUndoAnUpdateDuringItsRun(t *testing.T) {
+	runFixture(t, newSmallFiles(), func(f *fixture) {
+		f.createSavedProject("data:raw")
+		jobID := f.startSlowUpdatingRun("data:")
+		f.writeFile("raw/a", []byte("redacted"))
+		f.runCommand(0, "project", "update", "study")
+		pinned := f.runCommand(0, "project", "manifest", "study").Stdout
+		f.writeFile("raw/a", []byte("redacted again"))
+		f.runCommand(0, "job", "wait", jobID)
+		require.Equal(f.t, string(pinned), string(f.runCommand(0, "project", "manifest", "study").Stdout))
+	})
+}
+
+func TestSchedulePinsOnlySavedVersionsOutsideItsPath(t *testing.T) {
+	runFixture(t, newSmallFiles(), func(f *fixture) {
+		otherRoot := f.WriteFiles(f.t, "other", map[string][]byte{"file": []byte("first")})
+		f.runCommand(0, "publish", otherRoot, "--name", "other")
+		f.createSavedProject("data:", "other:")
+		f.writeFile("kept", []byte("second"))
+		require.NoError(f.t, os.WriteFile(filepath.Join(otherRoot, "file"), []byte("second"), 0o644))
+		jobID := f.startJob("data:raw", "--every", "10s", "--update-project", "study")
+		require.Empty(f.t, string(f.runCommand(0, "find", "study:", "--unprotected").Stdout))
+		require.Contains(f.t, string(f.runCommand(0, "job", "wait", jobID).Stderr), "other/file")
+
+		f.runCommand(0, "protect", "data:")
+		f.runCommand(0, "protect", "other:")
+		waitForRun()
+		require.Equal(f.t, "second", f.readSharedCopy("data/kept"))
+		require.Equal(f.t, "second", f.readSharedCopy("other/file"))
+	})
+}
