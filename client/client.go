@@ -21,6 +21,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/fetch"
+	"github.com/fedstore/fedstore/internal/network/downloadclient"
 	"github.com/fedstore/fedstore/internal/network/profile"
 	"github.com/fedstore/fedstore/internal/network/statclient"
 )
@@ -40,6 +41,9 @@ type Options struct {
 	// ReadAheadMemory, if not nil, bounds the bytes that File.WriteRange calls buffer, and clients can
 	// share it. A call that finds it in use continues with a buffer of MinReadAheadSize.
 	ReadAheadMemory *semaphore.Weighted
+	// IsInteractive starts each read at once, also while the site's core makes other fetches wait for its link. It is
+	// for servers whose own clients would time out.
+	IsInteractive bool
 	// ReportStoppedAgent, if set, is called with NAME@SITE when a call begins to wait for an agent that is not
 	// connected to its gateway.
 	ReportStoppedAgent func(agent string)
@@ -79,6 +83,7 @@ func NewFromProfile(user *profile.Profile, options Options) *Client {
 	}
 	catalog := pb.NewCatalogClient(user.Core)
 	engine := fetch.NewEngine(fetch.NewRemote(user.Core, user.Dialer, user.Trust), options.Timeout)
+	engine.SetAdmission(downloadclient.New(user.Core, user.Dialer), user.Dialer.GetSite(), options.IsInteractive)
 	if options.ReadAheadMemory != nil {
 		engine.SetReadAheadMemory(options.ReadAheadMemory)
 	}

@@ -379,6 +379,7 @@ func (t *stripeTask) newRequest(
 func (e *Engine) newStripeRequest(name string, entitled *pb.FileVersion, stripe *pb.Stripe) stripereader.Request {
 	return stripereader.Request{
 		Stripe: stripe, IdleTimeout: e.getIdleTimeout(), GetArrivals: e.federation.GetStoreArrivals,
+		IsLinkShared: func() bool { return e.getLinkStatus() != nil },
 		Open: func(ctx context.Context, groupIndex int, ranges []*pb.ByteRange) (io.ReadCloser, error) {
 			return e.federation.OpenGroup(ctx, stripe.GetGroups()[groupIndex], &pb.ReadGroupRequest{
 				StripeId: stripe.GetId(), GroupIndex: uint32(groupIndex), Ranges: ranges, Name: name, File: entitled,

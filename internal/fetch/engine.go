@@ -90,6 +90,7 @@ type Engine struct {
 	readAheadMemory *semaphore.Weighted
 	// originSockets and pageSockets have one unit for each request to an origin, and each read of a stripe's pages.
 	originSockets, pageSockets *semaphore.Weighted
+	admissionOptions
 	// wrapSink, if set, injects faults of the output directory.
 	wrapSink func(sink) sink
 	// seedRequests holds the requests for pack seeds that are in progress.
@@ -158,6 +159,8 @@ type transfer struct {
 	// hasStalled is set from the timeout of a job until the next block arrives. Meanwhile jobs try
 	// each source once, so that a long listing does not multiply the timeout.
 	hasStalled atomic.Bool
+	// wasAdmitted is set once a job has had a share of the link of the reader's site.
+	wasAdmitted atomic.Bool
 	// abandonedAgents holds each agentID that has caused a timeout and has not answered since.
 	abandonedAgents sync.Map
 	// abandonedCollections maps the ID of each collection whose blocked read has caused a timeout to that error.

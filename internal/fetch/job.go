@@ -43,6 +43,8 @@ type job struct {
 	reportAdmission func()
 	// reportBlockBytes, if set, is called whenever bytes of a block arrive from a store.
 	reportBlockBytes func()
+	// releaseLink is set while the job has, or waits for, a share of the link of the reader's site.
+	releaseLink func()
 	// hasAdvanced is set when a block is delivered, and cleared before each pass.
 	hasAdvanced      atomic.Bool
 	denialRetryCount int
@@ -55,10 +57,13 @@ func (j *job) fetchFiles(ctx context.Context) {
 	var stop context.CancelFunc
 	j.ctx, stop = j.progress.Watch(ctx, j.timeout)
 	defer stop()
+	defer j.releaseAdmission()
 	// A source can send bytes in every pass and still never complete a block.
 	var advanceTime time.Time
 	for passIndex := 0; ; passIndex++ {
+		j.admitOriginPhase()
 		j.readOrigins(passIndex)
+		j.admitFragmentPhase()
 		j.readStripes()
 		if j.hasAdvanced.Swap(false) || passIndex == 0 {
 			advanceTime, j.denialRetryCount = time.Now(), 0

@@ -141,7 +141,7 @@ type sourceLoad struct{ weight, rate float64 }
 
 func (l sourceLoad) getSeconds() float64 { return l.weight / l.rate }
 
-// getLinkRates returns the declared rate of the reader's link, and the origin's expected share of its own.
+// getLinkRates returns the reader's expected share of its link, and the origin's of its own.
 func (s *scheduler) getLinkRates() (reader, origin float64) {
 	readerRate, originRate := s.engine.federation.GetLinkRates(s.site)
 	reader = cmp.Or(float64(readerRate), defaultLinkRate)
@@ -150,7 +150,7 @@ func (s *scheduler) getLinkRates() (reader, origin float64) {
 	if s.siteCount > 2 {
 		origin /= float64(s.siteCount)
 	}
-	return reader, origin
+	return s.engine.getExpectedRate(reader), origin
 }
 
 func (s *scheduler) reportSiteCount(siteCount int) {

@@ -43,7 +43,7 @@ var unorderedMethods = map[string]string{
 		PlanCompaction FinishCompaction RecordExport GetStorageSites`,
 	"it needs a token or a generation that the opposite command invalidates": `JoinSite RedeemToken RegisterPublisher`,
 	"it has a request ID and no opposite":                                    `FreezeProject BeginEpoch`,
-	"the next periodic call replaces its effect":                             `ReportStore AdmitUpload`,
+	"the next periodic call replaces its effect":                             `ReportStore AdmitUpload AdmitDownload`,
 }
 
 // unorderedVariants is the same for the log commands that are not in orderedVariants.

@@ -21,8 +21,8 @@ const (
 	reportSize = 256 << 10
 	// slowMargin is the least time that hedging a slow read must be expected to save.
 	slowMargin = 150 * time.Millisecond
-	// balancedSlowMargin replaces slowMargin and bounds the hedge delay with Request.BalancesLoad. Busy stores are then
-	// expected, and hedges would add to their load.
+	// balancedSlowMargin replaces slowMargin and bounds the hedge delay with expectsBusyStores, since hedges would add to
+	// the load.
 	balancedSlowMargin = time.Second
 	// pacedHedgeDelay is the silence after which a read with Request.IsPaced is hedged. It is below the least
 	// idle timeout of the store that waits for the regenerated group.
@@ -279,13 +279,17 @@ func (g *gather) demoteGroup(groupIndex int) {
 	g.order = append(slices.DeleteFunc(g.order, func(other int) bool { return other == groupIndex }), groupIndex)
 }
 
+func (s *stripeRead) expectsBusyStores() bool {
+	return s.BalancesLoad || s.IsLinkShared != nil && s.IsLinkShared()
+}
+
 // checkPendingReads fails reads that have timed out. It makes the groups of silent and slow reads
 // the least preferred, and reports whether there were any.
 func (g *gather) checkPendingReads() bool {
 	hedgeDelay, changed := g.reader.latency.GetHedgeDelay(), false
 	if g.IsPaced {
 		hedgeDelay = pacedHedgeDelay
-	} else if g.BalancesLoad {
+	} else if g.expectsBusyStores() {
 		hedgeDelay = max(hedgeDelay, balancedSlowMargin)
 	}
 	for _, read := range g.pending {
@@ -328,7 +332,7 @@ func (g *gather) isSlow(read *groupRead, elapsed time.Duration) bool {
 	transferTime := elapsed - time.Duration(read.firstByteDelay.Load())
 	remainingSize := read.endOffset - receivedSize
 	remaining := peerhealth.EstimateRemainingTime(transferTime, float64(receivedSize), float64(remainingSize))
-	if g.BalancesLoad {
+	if g.expectsBusyStores() {
 		// The busiest store of many readers may well take twice as long as the typical one.
 		return elapsed > typical+balancedSlowMargin && remaining > 4*typical+balancedSlowMargin
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/administration"
 	"github.com/fedstore/fedstore/internal/server/core/backup"
 	"github.com/fedstore/fedstore/internal/server/core/catalog"
+	"github.com/fedstore/fedstore/internal/server/core/downloads"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice"
 	"github.com/fedstore/fedstore/internal/server/core/federation"
 	"github.com/fedstore/fedstore/internal/server/core/keyservice"
@@ -69,6 +70,7 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	}
 	replica.Register(runtime.Server)
 	ordering.Register(runtime.Server, replica)
+	downloads.Register(runtime)
 	suspension.Register(runtime.Server, replica)
 	logwitness.Register(runtime.Server, replica, commandIndexes)
 	runtime.AddWarnings(replica.ListDiskWarnings)

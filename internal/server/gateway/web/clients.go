@@ -97,7 +97,7 @@ func (p *Clients) Acquire(principal principal.Principal) (*Client, error) {
 			reservedMemory: newDownloadMemory(maxUserReservedMemory),
 		}
 		c.Client = client.NewFromProfile(c.Profile, client.Options{
-			Timeout: progressTimeout, ConfirmRefusals: true, ReadAheadMemory: p.readAheadMemory,
+			Timeout: progressTimeout, ConfirmRefusals: true, ReadAheadMemory: p.readAheadMemory, IsInteractive: true,
 		})
 		c.idleTimer = time.AfterFunc(clientIdleTimeout, c.closeIfIdle)
 		p.current[principal] = c

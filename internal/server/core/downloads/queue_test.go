@@ -1,0 +1,148 @@
+package downloads
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+)
+
+const (
+	linkRate = 25e6
+	// slotCount downloads of maxWeight fill the window of linkRate.
+	slotCount          = 10
+	testReportInterval = 500 * time.Millisecond
+)
+
+type fixture struct{ *queue }
+
+func runFixture(t *testing.T, declaredRate float64, test func(*testing.T, fixture)) {
+	synctest.Test(t, func(t *testing.T) { test(t, fixture{&queue{getLinkRate: func() float64 { return declaredRate }}}) })
+}
+
+// addDownloads gives each its own owner.
+func (f fixture) addDownloads(count int, size uint64) (added []*download) {
+	for range count {
+		added = append(added, f.addDownload(fmt.Sprint(len(f.downloads)), &pb.DownloadReport{Size: size}))
+	}
+	return added
+}
+
+func (f fixture) countAdmitted() (count int) {
+	for _, current := range f.downloads {
+		if current.isAdmitted() {
+			count++
+		}
+	}
+	return count
+}
+
+// runReports makes all downloads report for duration. The admitted ones divide totalRate.
+func (f fixture) runReports(duration time.Duration, totalRate float64) {
+	for range duration / testReportInterval {
+		time.Sleep(testReportInterval)
+		size := uint64(totalRate * testReportInterval.Seconds() / float64(f.countAdmitted()))
+		for _, current := range f.downloads {
+			report := &pb.DownloadReport{Size: uint64(current.size)}
+			if current.isAdmitted() && time.Since(current.admissionTime) > 0 {
+				report.ReceivedSize = size
+			}
+			f.recordReport(current, report)
+		}
+	}
+}
+
+func TestFullLinkAdmitsOneDownloadForEachThatEnds(t *testing.T) {
+	runFixture(t, linkRate, func(t *testing.T, f fixture) {
+		added := f.addDownloads(100, 1e9)
+		require.Equal(t, slotCount, f.countAdmitted())
+		f.runReports(5*time.Second, 0.9*linkRate)
+		count := f.countAdmitted()
+		require.LessOrEqual(t, count, slotCount+2)
+		f.runReports(time.Hour, 0.9*linkRate)
+		require.Equal(t, count, f.countAdmitted())
+		status := f.getStatus(added[0])
+		require.True(t, status.IsAdmitted && status.HasWaitingDownloads)
+		require.EqualValues(t, count, status.DownloadCount)
+		for _, ended := range added[:20] {
+			f.removeDownload(ended)
+		}
+		require.True(t, added[20].isAdmitted())
+		require.False(t, added[40].isAdmitted())
+	})
+}
+
+func TestMeasuredRateSetsTheWindow(t *testing.T) {
+	for name, test := range map[string]struct {
+		declaredRate, actualRate float64
+		minCount, maxCount       int
+	}{
+		"slow link":            {1e6, 1e6, minSlotCount, minSlotCount + 2},
+		"slower than declared": {10 * linkRate, linkRate, slotCount, 2 * slotCount},
+		"faster than declared": {linkRate, 20 * linkRate, 100, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, test.declaredRate, func(t *testing.T, f fixture) {
+				f.addDownloads(100, 1e9)
+				f.runReports(10*time.Second, test.actualRate)
+				require.GreaterOrEqual(t, f.countAdmitted(), test.minCount)
+				require.LessOrEqual(t, f.countAdmitted(), test.maxCount)
+			})
+		})
+	}
+}
+
+func TestShortDownloadDoesNotWaitForLongOnes(t *testing.T) {
+	runFixture(t, linkRate, func(t *testing.T, f fixture) {
+		f.addDownloads(100, 1e9)
+		f.runReports(time.Minute, 0.9*linkRate)
+		short := f.addDownloads(10, 100e6)
+		require.True(t, short[minSlotCount-1].isAdmitted())
+		require.False(t, short[minSlotCount].isAdmitted())
+		require.True(t, f.addDownloads(1, 1e6)[0].isAdmitted())
+	})
+}
+
+func TestPausedDownloadsBlockNoOther(t *testing.T) {
+	runFixture(t, linkRate, func(t *testing.T, f fixture) {
+		f.addDownloads(100, 1e9)
+		last := f.addDownloads(1, 1e9)[0]
+		time.Sleep(stallTimeout)
+		f.recordReport(last, &pb.DownloadReport{Size: 1e9})
+		require.True(t, last.isAdmitted())
+		require.EqualValues(t, 1, f.getStatus(last).DownloadCount)
+	})
+}
+
+func TestSlowDownloadsBlockNoOther(t *testing.T) {
+	for _, totalRate := range []float64{0, linkRate / 100} {
+		runFixture(t, linkRate, func(t *testing.T, f fixture) {
+			f.addDownloads(slotCount, 1e9)
+			last := f.addDownloads(1, 1e9)[0]
+			require.False(t, last.isAdmitted())
+			f.runReports(stallTimeout, totalRate)
+			require.True(t, last.isAdmitted())
+		})
+	}
+}
+
+func TestOtherOwnersAndSourcesComeFirst(t *testing.T) {
+	runFixture(t, linkRate, func(t *testing.T, f fixture) {
+		var added []*download
+		for range 100 {
+			added = append(added, f.addDownload("alice", &pb.DownloadReport{Size: 1e9, SourceSite: "north"}))
+		}
+		sameSource := f.addDownload("bob", &pb.DownloadReport{Size: 1e9, SourceSite: "north"})
+		otherSource := f.addDownload("carol", &pb.DownloadReport{Size: 1e9, SourceSite: "south"})
+		f.removeDownload(added[0])
+		require.True(t, otherSource.isAdmitted())
+		require.False(t, sameSource.isAdmitted())
+		f.removeDownload(added[1])
+		require.True(t, sameSource.isAdmitted())
+		require.True(t, f.addDownload("alice", &pb.DownloadReport{Size: 1e9, IsRunning: true}).isAdmitted())
+	})
+}
