@@ -141,6 +141,13 @@ func (f *FS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCatego
 
 // Open implements vfs.FS.
 func (f *FS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if isTable(name) && slices.Contains(options, vfs.SequentialReadsOption) {
+		table, err := f.Open(name, vfs.RandomReadsOption)
+		if err != nil {
+			return nil, err
+		}
+		return &sequentialTable{File: table}, nil
+	}
 	return f.openForReading(name, func(m *member) (vfs.File, error) { return f.base.Open(f.getPath(m, name), options...) })
 }
 
