@@ -708,10 +708,12 @@ func (x *ResolveLinkChainRequest) GetLinks() []*PinnedLink {
 }
 
 type StatRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	Consistency   *Consistency           `protobuf:"bytes,3,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Path        []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Consistency *Consistency           `protobuf:"bytes,3,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	// On a lookup connection: the number of this request, from 1 on, which permits its reply to overtake others.
+	LookupNumber  uint64 `protobuf:"varint,4,opt,name=lookup_number,json=lookupNumber,proto3" json:"lookup_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -767,6 +769,13 @@ func (x *StatRequest) GetConsistency() *Consistency {
 	return nil
 }
 
+func (x *StatRequest) GetLookupNumber() uint64 {
+	if x != nil {
+		return x.LookupNumber
+	}
+	return 0
+}
+
 type StatResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entry         *Entry                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
@@ -819,13 +828,14 @@ func (x *StatResponse) GetStalenessNs() int64 {
 	return 0
 }
 
-// StatReply has one of its fields set.
-// StatReply answers one StatRequest on a lookup connection, in order and without waiting: a lookup
+// StatReply answers one StatRequest on a lookup connection, with response or failure and without waiting: a lookup
 // that the local replica cannot answer at once fails as unavailable, and the client repeats it with Stat.
 type StatReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Response      *StatResponse          `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
-	Failure       *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Response *StatResponse          `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
+	Failure  *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	// That of the request. Replies without one, such as those of earlier releases, are in the order of their requests.
+	LookupNumber  uint64 `protobuf:"varint,3,opt,name=lookup_number,json=lookupNumber,proto3" json:"lookup_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -872,6 +882,13 @@ func (x *StatReply) GetFailure() *Failure {
 		return x.Failure
 	}
 	return nil
+}
+
+func (x *StatReply) GetLookupNumber() uint64 {
+	if x != nil {
+		return x.LookupNumber
+	}
+	return 0
 }
 
 // ListingVersion identifies the items of a project, a snapshot, or one publication of a collection.
@@ -2632,17 +2649,19 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"collection\x18\x02 \x01(\tR\n" +
 	"collection\x12-\n" +
-	"\x05links\x18\x03 \x03(\v2\x17.fedstore.v1.PinnedLinkR\x05links\"q\n" +
+	"\x05links\x18\x03 \x03(\v2\x17.fedstore.v1.PinnedLinkR\x05links\"\x96\x01\n" +
 	"\vStatRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12:\n" +
-	"\vconsistency\x18\x03 \x01(\v2\x18.fedstore.v1.ConsistencyR\vconsistency\"[\n" +
+	"\vconsistency\x18\x03 \x01(\v2\x18.fedstore.v1.ConsistencyR\vconsistency\x12#\n" +
+	"\rlookup_number\x18\x04 \x01(\x04R\flookupNumber\"[\n" +
 	"\fStatResponse\x12(\n" +
 	"\x05entry\x18\x01 \x01(\v2\x12.fedstore.v1.EntryR\x05entry\x12!\n" +
-	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\"r\n" +
+	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\"\x97\x01\n" +
 	"\tStatReply\x125\n" +
 	"\bresponse\x18\x01 \x01(\v2\x19.fedstore.v1.StatResponseR\bresponse\x12.\n" +
-	"\afailure\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\afailure\"\xc9\x01\n" +
+	"\afailure\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\afailure\x12#\n" +
+	"\rlookup_number\x18\x03 \x01(\x04R\flookupNumber\"\xc9\x01\n" +
 	"\x0eListingVersion\x12\x1d\n" +
 	"\n" +
 	"project_id\x18\x01 \x01(\x04R\tprojectId\x12!\n" +

@@ -148,7 +148,10 @@ func (r *cachedReader) Get(key []byte) (value []byte, found bool, err error) {
 			return kv.ErrStopScan
 		}) == nil
 	}
-	c.mutex.Lock()
+	// A waiting writer would block all readers, so lookups that miss the cache would queue those that hit it.
+	if !c.mutex.TryLock() {
+		return value, found, nil
+	}
 	defer c.mutex.Unlock()
 	if c.generation != generation {
 		return value, found, nil

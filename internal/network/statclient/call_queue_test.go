@@ -58,7 +58,7 @@ func runWithDisk(t *testing.T, test func(t *testing.T, lookUp func() error)) {
 			_, err := client.Stat(ctx, &pb.StatRequest{})
 			return err
 		})
-		require.Zero(t, client.localCalls.runningCount)
+		require.Zero(t, client.localCalls.GetRunningCount())
 	})
 }
 

@@ -5,12 +5,14 @@
 package statclient
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/callqueue"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/network/coreclient"
@@ -25,9 +27,11 @@ const (
 	connectionLifetime = 10 * time.Second
 	// redialDelay follows a connection that answered nothing.
 	redialDelay = time.Second
-	// maxPendingCount bounds the lookups on the connection, which a core answers in order.
-	// Further ones are gRPC calls, which do not wait for the slowest of those.
+	// maxPendingCount bounds the lookups on the connection. Further ones are gRPC calls.
 	maxPendingCount = 256
+	// maxCallCount bounds the gRPC calls of a queue, at a quarter of what a core admits from one user. Without it, the
+	// retries of refused calls and the reads of abandoned ones would keep an overloaded core and its client busy.
+	maxCallCount = 256
 )
 
 // Client is safe for concurrent use. It needs no closing.
@@ -39,7 +43,7 @@ type Client struct {
 	// unaryCallCount counts from the end of the last connection.
 	unaryCallCount atomic.Uint64
 	// linearizableCalls wait for other sites, so they must not take the capacity of localCalls.
-	localCalls, linearizableCalls callQueue
+	localCalls, linearizableCalls callqueue.Queue
 }
 
 // New returns a client that calls core.
@@ -47,20 +51,21 @@ func New(core *coreclient.Connection) *Client {
 	return &Client{core: core, catalog: pb.NewCatalogClient(core)}
 }
 
-// pipeline is a connection whose replies arrive in the order of the requests.
+// pipeline is a connection with numbered requests.
 type pipeline struct {
 	connection *transport.LookupConnection
-	// pending has the reply channel of each unanswered request, in order.
-	pending chan chan *pb.StatReply
 
-	// mutex guards the fields below and the sending side of pending.
+	// mutex guards the fields below.
 	mutex sync.Mutex
+	// pending has the reply channel of each unanswered request, by its number.
+	pending    map[uint64]chan *pb.StatReply
+	lastNumber uint64
 	// queued holds the requests that no write has taken, and spare is the buffer of the last write.
 	queued, spare       []byte
 	isWriting, isClosed bool
 }
 
-// Stat is Catalog.Stat.
+// Stat is Catalog.Stat. It sets request.LookupNumber, so concurrent calls must not share request.
 func (c *Client) Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatResponse, error) {
 	if current := c.current.Load(); current != nil {
 		reply := current.exchangeRequest(ctx, request)
@@ -74,23 +79,25 @@ func (c *Client) Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatRes
 	if request.GetConsistency().GetLinearizable() {
 		calls = &c.linearizableCalls
 	}
-	if err := calls.beginCall(ctx); err != nil {
+	if err := calls.BeginCall(ctx, maxCallCount); err != nil {
 		return nil, err
 	}
-	defer calls.endCall()
+	defer calls.EndCall()
 	return c.catalog.Stat(ctx, request)
 }
 
 // exchangeRequest returns nil if the pipeline is full or has ended, or if ctx ends.
 func (p *pipeline) exchangeRequest(ctx context.Context, request *pb.StatRequest) *pb.StatReply {
 	p.mutex.Lock()
+	request.LookupNumber = p.lastNumber + 1
 	queued, err := transport.AppendMessage(p.queued, request)
 	if err != nil || p.isClosed || len(p.pending) == maxPendingCount {
 		p.mutex.Unlock()
 		return nil
 	}
 	replies, isWriter := make(chan *pb.StatReply, 1), !p.isWriting
-	p.pending <- replies
+	p.lastNumber++
+	p.pending[p.lastNumber] = replies
 	p.queued, p.isWriting = queued, true
 	p.mutex.Unlock()
 	if isWriter {
@@ -126,6 +133,18 @@ func (p *pipeline) writeQueued() bool {
 	return p.isWriting
 }
 
+// deliverReply reports whether the request with number was pending.
+func (p *pipeline) deliverReply(number uint64, reply *pb.StatReply) bool {
+	p.mutex.Lock()
+	replies, isPending := p.pending[number]
+	delete(p.pending, number)
+	p.mutex.Unlock()
+	if isPending {
+		replies <- reply
+	}
+	return isPending
+}
+
 func (c *Client) runPipeline() {
 	if c.receiveReplies() == 0 {
 		time.Sleep(redialDelay)
@@ -142,21 +161,19 @@ func (c *Client) receiveReplies() (replyCount int) {
 	if err != nil {
 		return 0
 	}
-	p := &pipeline{connection: connection, pending: make(chan chan *pb.StatReply, maxPendingCount)}
+	p := &pipeline{connection: connection, pending: map[uint64]chan *pb.StatReply{}}
 	c.current.Store(p)
 	for ; ; replyCount++ {
 		reply := &pb.StatReply{}
-		if connection.ReadMessage(reply) != nil || len(p.pending) == 0 {
+		if connection.ReadMessage(reply) != nil || !p.deliverReply(cmp.Or(reply.LookupNumber, uint64(replyCount)+1), reply) {
 			break
 		}
-		<-p.pending <- reply
 	}
 	c.current.Store(nil)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isClosed = true
-	close(p.pending)
-	for replies := range p.pending {
+	for _, replies := range p.pending {
 		close(replies)
 	}
 	return replyCount

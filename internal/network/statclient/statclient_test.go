@@ -69,6 +69,43 @@ func TestCoreWithoutLookupConnectionsStillAnswers(t *testing.T) {
 	}
 }
 
+func TestReplyMayOvertakeEarlierOnes(t *testing.T) {
+	catalog, isHolding := &echoCatalog{}, make(chan struct{}, 1)
+	client := startClient(t, catalog, func(ctx context.Context, connection *transport.LookupConnection) {
+		var heldReply []byte
+		for request := (&pb.StatRequest{}); connection.ReadMessage(request) == nil; {
+			response, _ := catalog.Stat(ctx, request)
+			reply, _ := transport.AppendMessage(nil, &pb.StatReply{Response: response, LookupNumber: request.LookupNumber})
+			if string(request.Path) == "slow" {
+				heldReply = reply
+				isHolding <- struct{}{}
+				continue
+			}
+			_, _ = connection.Write(append(reply, heldReply...)) // The next read fails too.
+			heldReply = nil
+		}
+	})
+	lookUp := func(path string) error {
+		response, err := client.Stat(t.Context(), &pb.StatRequest{Path: []byte(path)})
+		if actual := string(response.GetEntry().GetPath()); actual != path {
+			return fmt.Errorf("lookup of %s returned %q: %w", path, actual, err)
+		}
+		return nil
+	}
+	for {
+		slowResult := make(chan error, 1)
+		go func() { slowResult <- lookUp("slow") }()
+		select {
+		case err := <-slowResult: // No connection is open yet.
+			require.NoError(t, err)
+		case <-isHolding:
+			require.NoError(t, lookUp("fast"))
+			require.NoError(t, <-slowResult)
+			return
+		}
+	}
+}
+
 func TestEveryCallerGetsItsOwnAnswer(t *testing.T) {
 	catalog := &echoCatalog{breakCount: 1000}
 	client := startClient(t, catalog, catalog.serveLookups)

@@ -106,15 +106,23 @@ func listNames(ctx context.Context, r *view.Request, consistency *pb.Consistency
 }
 
 func (s *Service) Stat(ctx context.Context, message *pb.StatRequest) (*pb.StatResponse, error) {
-	return view.ServeUnary(ctx, s.core, message, StatPath, pb.CatalogClient.Stat, view.ReaderRoles...)
+	return view.ServeUnary(ctx, s.core, message, s.reads.statPath, pb.CatalogClient.Stat, view.ReaderRoles...)
 }
 
 func StatPath(ctx context.Context, r *view.Request, message *pb.StatRequest) (*pb.StatResponse, error) {
+	return (*readLimiter)(nil).statPath(ctx, r, message)
+}
+
+func (l *readLimiter) statPath(ctx context.Context, r *view.Request, message *pb.StatRequest) (*pb.StatResponse, error) {
 	resolved, groups, err := PrepareRead(ctx, r, message.Name, message.Path, message.Consistency)
 	if err != nil {
 		return nil, err
 	}
-	entry, err := findEntry(r.Core, resolved, message.Path)
+	var entry *pb.Entry
+	err = l.runRead(ctx, r, func() (err error) {
+		entry, err = findEntry(r.Core, resolved, message.Path)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 )
 
-// ServeLookups answers the StatRequests of a lookup connection in order.
+// ServeLookups answers the StatRequests of a lookup connection.
 func (s *Service) ServeLookups(ctx context.Context, connection *transport.LookupConnection) {
 	r, err := s.core.BeginRequest(ctx, view.ReaderRoles...)
 	if err != nil {
@@ -22,8 +22,12 @@ func (s *Service) ServeLookups(ctx context.Context, connection *transport.Lookup
 	runLookupPipeline(ctx, connection, func(lookup *pendingLookup) {
 		lookup.request = *r
 		err := view.ErrWouldWait
+		var limiter *readLimiter // The connection's reader has only one lookup running.
+		if lookup.isOverlapping {
+			limiter = &s.reads
+		}
 		if checkRequest(&lookup.message) == nil {
-			lookup.reply.Response, err = StatPath(ctx, &lookup.request, &lookup.message)
+			lookup.reply.Response, err = limiter.statPath(ctx, &lookup.request, &lookup.message)
 		}
 		if err != nil {
 			lookup.reply.Failure = errcode.ToFailure(err)

@@ -40,15 +40,26 @@ type pendingLookup struct {
 	request view.Request
 	message pb.StatRequest
 	reply   pb.StatReply
+	// sizeBytes is that of message.
+	sizeBytes     int
+	isOverlapping bool
 }
 
-// lookupPipeline answers the lookups of one connection in order. Usually its reader answers them in turn, because a
-// goroutine costs more than a lookup in memory. While they keep it waiting for a disk, they overlap.
+// lookupPipeline answers the lookups of one connection. Usually its reader answers them in turn, because a
+// goroutine costs more than a lookup in memory. While they keep it waiting for a disk, they overlap, and the reply to a
+// numbered request waits for no other lookup.
 type lookupPipeline struct {
 	stream lookupStream
 	answer func(*pendingLookup)
-	// replies is the buffer of the batch whose turn it is to write.
-	replies []byte
+	// capacity has the weights of the overlapping lookups.
+	capacity *semaphore.Weighted
+	// idleWorkers is read by the goroutines that have finished a lookup, and whose stacks need not grow again.
+	idleWorkers chan *pendingLookup
+	workers     sync.WaitGroup
+
+	// queueMutex guards queued, the replies that no write has taken. writeMutex guards stream's writes and their buffer.
+	queueMutex, writeMutex sync.Mutex
+	queued, written        []byte
 
 	// answeredCount lookups have taken answerNanos in all since intervalStart.
 	answeredCount, answerNanos atomic.Int64
@@ -58,9 +69,13 @@ type lookupPipeline struct {
 
 // runLookupPipeline calls answer for each message of stream, until stream fails or ctx ends. No call outlasts it.
 func runLookupPipeline(ctx context.Context, stream lookupStream, answer func(*pendingLookup)) {
-	p := &lookupPipeline{stream: stream, answer: answer, intervalStart: time.Now()}
-	capacity := semaphore.NewWeighted(maxOverlappingCount)
-	// lastWritten is closed once the replies of all batches so far have been written.
+	p := &lookupPipeline{
+		stream: stream, answer: answer, intervalStart: time.Now(),
+		capacity: semaphore.NewWeighted(maxOverlappingCount), idleWorkers: make(chan *pendingLookup),
+	}
+	defer p.workers.Wait()
+	defer close(p.idleWorkers)
+	// lastWritten is closed once the replies of all ordered batches so far have been written.
 	lastWritten := make(chan struct{})
 	close(lastWritten)
 	defer func() { <-lastWritten }()
@@ -74,21 +89,58 @@ func runLookupPipeline(ctx context.Context, stream lookupStream, answer func(*pe
 				p.timeLookup(lookup)
 			}
 			<-lastWritten
-			p.writeReplies(batch)
+			p.writeReplies(batch...)
 			continue
 		}
-		if capacity.Acquire(ctx, weight) != nil {
+		isOrdered := false
+		for _, lookup := range batch {
+			lookup.isOverlapping, isOrdered = true, isOrdered || lookup.message.LookupNumber == 0
+		}
+		if !isOrdered {
+			if p.startUnordered(ctx, batch) != nil {
+				return
+			}
+			continue
+		}
+		if p.capacity.Acquire(ctx, weight) != nil {
 			return
 		}
 		previousWritten, written := lastWritten, make(chan struct{})
 		lastWritten = written
 		go func() {
 			defer close(written)
-			defer capacity.Release(weight)
+			defer p.capacity.Release(weight)
 			p.answerConcurrently(batch)
 			<-previousWritten
-			p.writeReplies(batch)
+			p.writeReplies(batch...)
 		}()
+	}
+}
+
+func (l *pendingLookup) getWeight() int64 {
+	return int64(min(max(1, l.sizeBytes/bytesPerLookup), maxOverlappingCount))
+}
+
+// startUnordered gives each lookup of batch to a worker.
+func (p *lookupPipeline) startUnordered(ctx context.Context, batch []*pendingLookup) error {
+	for _, lookup := range batch {
+		if err := p.capacity.Acquire(ctx, lookup.getWeight()); err != nil {
+			return err
+		}
+		select {
+		case p.idleWorkers <- lookup:
+		default:
+			p.workers.Go(func() { p.runWorker(lookup) })
+		}
+	}
+	return nil
+}
+
+func (p *lookupPipeline) runWorker(lookup *pendingLookup) {
+	for ; lookup != nil; lookup = <-p.idleWorkers {
+		p.timeLookup(lookup)
+		p.writeReplies(lookup)
+		p.capacity.Release(lookup.getWeight())
 	}
 }
 
@@ -100,7 +152,8 @@ func (p *lookupPipeline) readBatch() (batch []*pendingLookup, weight int64, _ er
 		if err := p.stream.ReadMessage(&lookup.message); err != nil {
 			return nil, 0, err
 		}
-		batch, sizeBytes = append(batch, lookup), sizeBytes+proto.Size(&lookup.message)
+		lookup.sizeBytes, lookup.reply.LookupNumber = proto.Size(&lookup.message), lookup.message.LookupNumber
+		batch, sizeBytes = append(batch, lookup), sizeBytes+lookup.sizeBytes
 	}
 	return batch, int64(min(max(len(batch), sizeBytes/bytesPerLookup), maxOverlappingCount)), nil
 }
@@ -134,17 +187,25 @@ func (p *lookupPipeline) answerConcurrently(batch []*pendingLookup) {
 	running.Wait()
 }
 
-// writeReplies closes the stream if it fails, so that no later reply is taken for one of batch.
-func (p *lookupPipeline) writeReplies(batch []*pendingLookup) {
-	var err error
-	p.replies = p.replies[:0]
-	for i := 0; i < len(batch) && err == nil; i++ {
-		p.replies, err = transport.AppendMessage(p.replies, &batch[i].reply)
+// writeReplies shares a write with concurrent calls. It closes the stream if it fails, so that no later reply is taken for one of batch.
+func (p *lookupPipeline) writeReplies(batch ...*pendingLookup) {
+	p.queueMutex.Lock()
+	for _, lookup := range batch {
+		var err error
+		if p.queued, err = transport.AppendMessage(p.queued, &lookup.reply); err != nil {
+			_ = p.stream.Close()
+		}
 	}
-	if err == nil {
-		_, err = p.stream.Write(p.replies)
-	}
-	if err != nil {
-		_ = p.stream.Close()
+	p.queueMutex.Unlock()
+
+	p.writeMutex.Lock()
+	defer p.writeMutex.Unlock()
+	p.queueMutex.Lock()
+	p.queued, p.written = p.written[:0], p.queued
+	p.queueMutex.Unlock()
+	if len(p.written) > 0 {
+		if _, err := p.stream.Write(p.written); err != nil {
+			_ = p.stream.Close()
+		}
 	}
 }

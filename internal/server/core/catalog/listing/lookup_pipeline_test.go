@@ -25,6 +25,7 @@ type scriptedStream struct {
 	pathSize int
 	// replyLimit, unless it is 0, is the number of replies after which writes fail.
 	replyLimit int
+	isNumbered bool
 
 	readCount  int
 	replies    []*pb.StatReply
@@ -56,7 +57,9 @@ func (s *scriptedStream) ReadMessage(message proto.Message) error {
 	request := message.(*pb.StatRequest)
 	request.Path = make([]byte, s.pathSize)
 	request.Consistency = &pb.Consistency{MinPositions: []*pb.Position{{Index: uint64(s.readCount)}}}
-	s.readCount++
+	if s.readCount++; s.isNumbered {
+		request.LookupNumber = uint64(s.readCount)
+	}
 	return nil
 }
 
@@ -79,7 +82,7 @@ func (s *scriptedStream) Close() error {
 	return nil
 }
 
-// runScript checks the order of the replies, and returns how many lookups were running when each began, with itself.
+// runScript checks the order or the numbers of the replies, and returns how many lookups were running when each began, with itself.
 func runScript(t *testing.T, stream *scriptedStream, getDuration func(index int) time.Duration) (runningCounts []int) {
 	var mutex sync.Mutex
 	runningCounts, runningCount := make([]int, len(stream.arrivals)), 0
@@ -98,6 +101,9 @@ func runScript(t *testing.T, stream *scriptedStream, getDuration func(index int)
 	})
 	require.Zero(t, runningCount)
 	for index, reply := range stream.replies {
+		if stream.isNumbered {
+			index = int(reply.LookupNumber) - 1
+		}
 		require.EqualValues(t, index, reply.Response.StalenessNs)
 	}
 	return runningCounts
@@ -129,6 +135,40 @@ func TestOverlappingLookupsAreBounded(t *testing.T) {
 	for pathSize, expectedCount := range map[int]int{10: maxOverlappingCount, 64 * bytesPerLookup: maxOverlappingCount / 64, 200 << 10: 1} {
 		synctest.Test(t, func(t *testing.T) {
 			stream := &scriptedStream{pathSize: pathSize}
+			stream.addArrivals(2*maxOverlappingCount, 0)
+			require.Equal(t, expectedCount, slices.Max(runScript(t, stream, func(int) time.Duration { return time.Second })))
+			require.Len(t, stream.replies, len(stream.arrivals))
+		})
+	}
+}
+
+func TestNumberedLookupWaitsForNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lookupCount = 8000
+		getDuration := func(index int) time.Duration {
+			if index > lookupCount/2 && index%100 == 0 {
+				return 100 * time.Millisecond
+			}
+			return 200 * time.Microsecond
+		}
+		stream := &scriptedStream{isNumbered: true}
+		stream.addArrivals(lookupCount, 50*time.Microsecond)
+		runScript(t, stream, getDuration)
+		isAnswered := map[int]bool{}
+		for i, reply := range stream.replies {
+			index := int(reply.LookupNumber) - 1
+			if isAnswered[index] = true; index > lookupCount/2 {
+				require.Equal(t, getDuration(index), stream.replyTimes[i].Sub(stream.arrivals[index]), "lookup %d", index)
+			}
+		}
+		require.Len(t, isAnswered, lookupCount)
+	})
+}
+
+func TestNumberedLookupsAreBounded(t *testing.T) {
+	for pathSize, expectedCount := range map[int]int{10: maxOverlappingCount, 64 * bytesPerLookup: maxOverlappingCount / 64, 200 << 10: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			stream := &scriptedStream{pathSize: pathSize, isNumbered: true}
 			stream.addArrivals(2*maxOverlappingCount, 0)
 			require.Equal(t, expectedCount, slices.Max(runScript(t, stream, func(int) time.Duration { return time.Second })))
 			require.Len(t, stream.replies, len(stream.arrivals))

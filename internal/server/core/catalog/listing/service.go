@@ -9,7 +9,8 @@ import (
 
 // Service has the handlers for lookups and listings.
 type Service struct {
-	core *view.Core
+	core  *view.Core
+	reads readLimiter
 }
 
 func NewService(core *view.Core) *Service { return &Service{core: core} }

@@ -1,4 +1,5 @@
-package statclient
+// Package callqueue bounds concurrent calls, and keeps their throughput in an overload.
+package callqueue
 
 import (
 	"container/list"
@@ -9,13 +10,9 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 )
 
-// maxCallCount bounds the gRPC calls of a queue, at a quarter of what a core admits from one user. Without it, the
-// retries of refused calls and the reads of abandoned ones would keep an overloaded core and its client busy.
-const maxCallCount = 256
-
-// callQueue holds the calls beyond maxCallCount. It starts them in order, until the oldest has a tenth of its
+// Queue holds the calls beyond a maximum count, which all callers must pass alike. It starts them in order, until the oldest has a tenth of its
 // timeout left. The newest then starts first, so that an overloaded core works on calls that can still succeed.
-type callQueue struct {
+type Queue struct {
 	mutex        sync.Mutex
 	runningCount int
 	waiting      list.List // of *waitingCall, oldest first
@@ -27,8 +24,26 @@ type waitingCall struct {
 	started     chan struct{}
 }
 
-// beginCall waits until a call may start. Unless it fails, the caller must call endCall.
-func (q *callQueue) beginCall(ctx context.Context) error {
+// GetRunningCount returns the number of calls that have begun and not ended.
+func (q *Queue) GetRunningCount() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.runningCount
+}
+
+// TryBeginCall is BeginCall that returns false instead of waiting.
+func (q *Queue) TryBeginCall(maxCallCount int) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.runningCount >= maxCallCount {
+		return false
+	}
+	q.runningCount++
+	return true
+}
+
+// BeginCall waits until a call may start. Unless it fails, the caller must call EndCall.
+func (q *Queue) BeginCall(ctx context.Context, maxCallCount int) error {
 	q.mutex.Lock()
 	if q.runningCount < maxCallCount {
 		q.runningCount++
@@ -53,11 +68,12 @@ func (q *callQueue) beginCall(ctx context.Context) error {
 		return nil
 	default:
 		q.waiting.Remove(element)
-		return errcode.New(errcode.Unavailable, "the lookup was not sent, because %d others are waiting for a core: %w", maxCallCount, ctx.Err())
+		return errcode.New(errcode.Unavailable, "the call has not started, because %d others are still running: %w", maxCallCount, ctx.Err())
 	}
 }
 
-func (q *callQueue) endCall() {
+// EndCall starts the next call.
+func (q *Queue) EndCall() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	next := q.waiting.Front()
