@@ -303,10 +303,10 @@ func (f *File) inspectMirrored(ctx context.Context, parent *openDirectory, info 
 	return err != nil, err
 }
 
-// hasChangedAttributes reports whether the source has changed the mode or mtime of a file that the mirror owns, or an
-// interrupted run may have.
+// hasChangedAttributes reports whether the source has changed the mode or mtime of a file that the mirror owns, or the
+// access that its root gives, or an interrupted run may have.
 func (f *File) hasChangedAttributes() bool {
-	return f.known.GetIsOwn() && (f.known.Version.Mode != f.version.Mode || f.known.Version.MtimeNs != f.version.MtimeNs ||
+	return f.known.GetIsOwn() && (f.known.Version.Mode != f.getRecordedMode() || f.known.Version.MtimeNs != f.version.MtimeNs ||
 		f.known.Stamp == 0 && f.tree.Mirror.hasUnrecordedAttributes)
 }
 
@@ -315,9 +315,12 @@ func (f *File) HasEarlierVersion() bool {
 	return f.replace && f.existing != nil && f.existing.Mode().IsRegular()
 }
 
+// getRecordedMode returns the indexed mode without the access that the source's root does not give.
+func (f *File) getRecordedMode() uint32 { return f.version.Mode &^ uint32(f.parent.clearedChildBits) }
+
 func (f *File) getRecordedVersion() *pb.FileVersion {
 	v := f.version
-	return &pb.FileVersion{Hash: v.Hash, Size: v.Size, Type: v.Type, Mode: v.Mode, MtimeNs: v.MtimeNs}
+	return &pb.FileVersion{Hash: v.Hash, Size: v.Size, Type: v.Type, Mode: f.getRecordedMode(), MtimeNs: v.MtimeNs}
 }
 
 // verifyReplaced follows the transfer of f. It hashes the file that only the mirror's ownership permits f to replace.
