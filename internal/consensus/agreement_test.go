@@ -66,6 +66,7 @@ func TestDivergedReplicas(t *testing.T) {
 			requireAgreement := func() error {
 				node := c.sites[answering].node
 				c.proposeCommands(answering, group, "shared", 1)
+				ctx := makeContext(t) // The waits since the test's start have their own timeouts.
 				require.NoError(t, node.WaitLinearizable(ctx, group))
 				return node.WaitFullAgreement(ctx, group, node.GetAppliedIndex(group))
 			}

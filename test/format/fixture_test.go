@@ -134,8 +134,8 @@ func (f *fixture) waitUntilReady(t *testing.T) {
 	})
 }
 
-// recreateCachedFiles writes the originals of "cached". An archive cannot restore a ctime or an inode
-// number, so it replaces those two fields in the agent's records. "unread" gets other bytes of the
+// recreateCachedFiles writes the originals of "cached". An archive cannot restore a ctime, an inode
+// number or a boot, so it replaces those in the agent's records. "unread" gets other bytes of the
 // same size, which shows whether the agent hashes it.
 func (f *fixture) recreateCachedFiles(t *testing.T) {
 	root := f.WriteFiles(t, "cached", cachedFiles)
@@ -170,6 +170,13 @@ func (f *fixture) recreateCachedFiles(t *testing.T) {
 			record.CtimeNanos, record.Inode = stat.CtimeNanos, stat.Inode
 			require.NoError(t, collection.ApplyChanges([]statcache.Change{{Path: name, Record: record}}, nil))
 			recordCount++
+			// After another boot, the agent would hash each file whose ctime follows the recording.
+			session, err := collection.GetMountSession("")
+			require.NoError(t, err)
+			if session.ID != "" {
+				session.ID = directory.GetMountSessionID()
+				require.NoError(t, collection.SetMountSession("", session))
+			}
 		}
 	}
 	require.Len(t, cachedFiles, recordCount, "records in the agent's cache")
