@@ -91,7 +91,7 @@ func listAttachments(table *keyspace.SiteTable) map[attachment]bool {
 
 // OpenConnections begins to connect to each node that the commit of a save will ask, so that it needs no handshake.
 func (m *Monitor) OpenConnections() {
-	table, err := m.replica.LoadSiteTable()
+	table, err := m.replica.GetSharedSiteTable()
 	if err != nil {
 		return
 	}

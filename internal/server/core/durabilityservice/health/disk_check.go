@@ -28,7 +28,7 @@ func (m *Monitor) CheckDisks(ctx context.Context, request *pb.CheckDisksRequest)
 }
 
 func (m *Monitor) sendDiskCheck(ctx context.Context, request *pb.CheckDisksRequest) (*pb.CheckDisksResponse, error) {
-	table, err := m.replica.LoadSiteTable()
+	table, err := m.replica.GetSharedSiteTable()
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +104,7 @@ func (m *Monitor) waitForDisks(
 		return verifyDisks(ctx, call, site.Name, store.Name, listCountedDisks(site, store))
 	})
 	listRequiredDisks := func(holders holderDisks) ([]*pb.StorageDisk, error) {
-		table, err := m.replica.LoadSiteTable()
+		table, err := m.replica.GetSharedSiteTable()
 		if err != nil {
 			return nil, err
 		}

@@ -59,7 +59,7 @@ func (m *Monitor) WaitForHolders(ctx context.Context, scanCopies CopyScanner) er
 // WaitForHoldersAfter is WaitForHolders for the state that waitForCatchUp brings. It asks the stores meanwhile, and again
 // if that state has another disk.
 func (m *Monitor) WaitForHoldersAfter(ctx context.Context, waitForCatchUp func() error, scanCopies CopyScanner) error {
-	checked, err := m.replica.LoadSiteTable()
+	checked, err := m.replica.GetSharedSiteTable()
 	if err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func (m *Monitor) WaitForHoldersAfter(ctx context.Context, waitForCatchUp func()
 	if err := cmp.Or(waitForCatchUp(), err); err != nil {
 		return err
 	}
-	current, err := m.replica.LoadSiteTable()
+	current, err := m.replica.GetSharedSiteTable()
 	if err != nil || HaveSameDisks(checked, current) {
 		return err
 	}
@@ -81,7 +81,7 @@ func (m *Monitor) WaitForHoldersAfter(ctx context.Context, waitForCatchUp func()
 
 // listHolders returns the disks that hold a fragment of one of the copies.
 func (m *Monitor) listHolders(scanCopies CopyScanner) (holderDisks, error) {
-	table, err := m.replica.LoadSiteTable()
+	table, err := m.replica.GetSharedSiteTable()
 	if err != nil {
 		return nil, err
 	}
@@ -113,7 +113,7 @@ func (m *Monitor) listHolders(scanCopies CopyScanner) (holderDisks, error) {
 func (m *Monitor) waitForStores(
 	ctx context.Context, wait func(context.Context, *pb.Site, *pb.StorageSite, *pb.StorageStore) error,
 ) error {
-	table, err := m.replica.LoadSiteTable()
+	table, err := m.replica.GetSharedSiteTable()
 	if err != nil {
 		return err
 	}

@@ -77,7 +77,7 @@ func (s *Service) prepareEarlyCommit(ctx context.Context, check callers.AgentChe
 	if stage == nil || stage.RetainUntilNs != 0 || len(s.health.ListSuspectedSites()) > 0 {
 		return cmp.Or(err, errCommitDeferred)
 	}
-	checked, err := s.replica.LoadSiteTable()
+	checked, err := s.replica.GetSharedSiteTable()
 	if err != nil {
 		return err
 	}

@@ -26,7 +26,7 @@ func (s *Service) startHolderCheck(ctx context.Context, stripe *pb.Stripe) (list
 		if stripe.State != pb.StripeState_STRIPE_STATE_RESERVED || stripe.PayloadSize > maxResentPayloadSize || len(stripe.RetiredGroups) > 0 {
 			return nil
 		}
-		table, err := s.replica.LoadSiteTable()
+		table, err := s.replica.GetSharedSiteTable()
 		if err != nil {
 			return nil // The commit reports it.
 		}
