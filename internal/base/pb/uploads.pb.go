@@ -79,8 +79,10 @@ type AdmitUploadRequest struct {
 	BytesPerSecond uint64 `protobuf:"varint,4,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
 	// The upload waits for its files, its CPU or its job's rate limit, and not for the network.
 	IsLimitedLocally bool `protobuf:"varint,5,opt,name=is_limited_locally,json=isLimitedLocally,proto3" json:"is_limited_locally,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The bytes of all groups. An agent that omits it ignores paced_bytes_per_second.
+	SendSize      uint64 `protobuf:"varint,6,opt,name=send_size,json=sendSize,proto3" json:"send_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdmitUploadRequest) Reset() {
@@ -148,13 +150,23 @@ func (x *AdmitUploadRequest) GetIsLimitedLocally() bool {
 	return false
 }
 
+func (x *AdmitUploadRequest) GetSendSize() uint64 {
+	if x != nil {
+		return x.SendSize
+	}
+	return 0
+}
+
 type AdmitUploadResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	IsAdmitted bool                   `protobuf:"varint,1,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
 	// The agents that share the site's link, since they have an admitted upload that is not limited locally.
-	SenderCount   uint32 `protobuf:"varint,2,opt,name=sender_count,json=senderCount,proto3" json:"sender_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SenderCount uint32 `protobuf:"varint,2,opt,name=sender_count,json=senderCount,proto3" json:"sender_count,omitempty"`
+	// Unless this is 0, the site has enough other uploads to fill its link. The agent then sends each group on one
+	// connection, and all at no more than this rate, counted from the admission.
+	PacedBytesPerSecond uint64 `protobuf:"varint,3,opt,name=paced_bytes_per_second,json=pacedBytesPerSecond,proto3" json:"paced_bytes_per_second,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *AdmitUploadResponse) Reset() {
@@ -201,25 +213,34 @@ func (x *AdmitUploadResponse) GetSenderCount() uint32 {
 	return 0
 }
 
+func (x *AdmitUploadResponse) GetPacedBytesPerSecond() uint64 {
+	if x != nil {
+		return x.PacedBytesPerSecond
+	}
+	return 0
+}
+
 var File_fedstore_v1_uploads_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_uploads_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/uploads.proto\x12\vfedstore.v1\"\xa9\x02\n" +
+	"\x19fedstore/v1/uploads.proto\x12\vfedstore.v1\"\xc6\x02\n" +
 	"\x12AdmitUploadRequest\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12!\n" +
 	"\fpayload_size\x18\x02 \x01(\x04R\vpayloadSize\x12;\n" +
 	"\x05state\x18\x03 \x01(\x0e2%.fedstore.v1.AdmitUploadRequest.StateR\x05state\x12(\n" +
 	"\x10bytes_per_second\x18\x04 \x01(\x04R\x0ebytesPerSecond\x12,\n" +
-	"\x12is_limited_locally\x18\x05 \x01(\bR\x10isLimitedLocally\">\n" +
+	"\x12is_limited_locally\x18\x05 \x01(\bR\x10isLimitedLocally\x12\x1b\n" +
+	"\tsend_size\x18\x06 \x01(\x04R\bsendSize\">\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_WAITING\x10\x00\x12\x11\n" +
 	"\rSTATE_SENDING\x10\x01\x12\x0f\n" +
-	"\vSTATE_ENDED\x10\x02\"Y\n" +
+	"\vSTATE_ENDED\x10\x02\"\x8e\x01\n" +
 	"\x13AdmitUploadResponse\x12\x1f\n" +
 	"\vis_admitted\x18\x01 \x01(\bR\n" +
 	"isAdmitted\x12!\n" +
-	"\fsender_count\x18\x02 \x01(\rR\vsenderCount2[\n" +
+	"\fsender_count\x18\x02 \x01(\rR\vsenderCount\x123\n" +
+	"\x16paced_bytes_per_second\x18\x03 \x01(\x04R\x13pacedBytesPerSecond2[\n" +
 	"\aUploads\x12P\n" +
 	"\vAdmitUpload\x12\x1f.fedstore.v1.AdmitUploadRequest\x1a .fedstore.v1.AdmitUploadResponseB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 

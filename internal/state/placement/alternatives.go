@@ -39,6 +39,23 @@ func (p *Planner) PlanReservation(command *pb.ReserveStripesCommand) error {
 	return nil
 }
 
+// spreadScores serves the stripes without alternatives. It adds as much noise as the reservations that Table lacks could
+// change a site's fill, if every core has as many pending as this one.
+func (p *Planner) spreadScores(candidates []candidate, groupBytes uint64) {
+	if p.PendingCount == 0 {
+		return
+	}
+	var pledgeBytes float64
+	for _, current := range candidates {
+		pledgeBytes += float64(current.site.PledgeBytes)
+	}
+	unseenBytes := float64(p.PendingCount*len(p.Table.Sites)) * float64(groupBytes)
+	amplitude := min(unseenBytes*float64(len(candidates))/pledgeBytes, maxFillGap/2)
+	for i := range candidates {
+		candidates[i].score += p.Random.Float64() * amplitude
+	}
+}
+
 // SelectEmptiestGroups returns the groups of stripe, with those at the fullest sites replaced by
 // alternatives at emptier sites that can take them. The result must still pass ReserveStripe.
 func SelectEmptiestGroups(table *Table, stripe *pb.Stripe, alternatives []*pb.Group) []*pb.Group {

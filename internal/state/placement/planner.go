@@ -36,6 +36,8 @@ type Planner struct {
 	// FailedTargets are the placements at which the repair of the group being planned has failed. The more
 	// often a store or disk occurs in them, the later it is chosen.
 	FailedTargets []*pb.Group
+	// PendingCount is the number of other reservations that this planner's core has begun and Table may lack.
+	PendingCount int
 }
 
 // candidate is a store that can take one group.
@@ -226,6 +228,9 @@ func (p *Planner) selectCandidates(stripe *pb.Stripe, choice *layoutChoice) bool
 	}
 	for _, index := range p.drawRestingIndexes(fills, groupCount, fragmentBytes*uint64(dataFragmentCount+1)) {
 		candidates[index].score += restingScore
+	}
+	if stripe.PayloadSize < minBalancedPayloadSize {
+		p.spreadScores(candidates, fragmentBytes*uint64(dataFragmentCount+1))
 	}
 	slices.SortFunc(candidates, compareCandidates)
 	choice.candidates, choice.unselected = candidates[:groupCount], slices.Concat(candidates[groupCount:], excluded)

@@ -13,13 +13,24 @@ const (
 	admissionTimeout = 10 * time.Second
 	// slotRenewalInterval is a fifth of the time after which the core frees an upload's slot.
 	slotRenewalInterval = time.Second
+	// A stripe of up to maxUnadmittedSize bytes of payload sends about as much as its handshakes.
+	maxUnadmittedSize = 64 << 10
+	// A paced stream writes the bytes of pacingInterval at a time, and at least one TLS record.
+	pacingInterval = 20 * time.Millisecond
+	minPacedSize   = 16 << 10
 )
 
+func (p *jobPipeline) enableAdmission() {
+	if hasVersion4(p.job.Runtime) {
+		p.uploads = pb.NewUploadsClient(p.job.Runtime.Core)
+	}
+}
+
 // waitForSlot returns once the site's core has admitted the upload, or has failed to answer. The upload keeps its slot
-// until release is called, which does not block. A small stripe needs none.
+// until release is called, which does not block. A tiny stripe needs none.
 func (u *stripeUpload) waitForSlot(ctx context.Context) (release func()) {
 	p, geometry := u.pipeline, u.encoder.geometry
-	if p.uploads == nil || geometry.GetGroupSize() <= maxSmallGroupSize {
+	if p.uploads == nil || geometry.GetPayloadSize() <= maxUnadmittedSize {
 		return func() {}
 	}
 	reportState := func(ctx context.Context, state pb.AdmitUploadRequest_State, bytesPerSecond float64) (*pb.AdmitUploadResponse, error) {
@@ -27,7 +38,7 @@ func (u *stripeUpload) waitForSlot(ctx context.Context) (release func()) {
 		defer cancel()
 		response, err := p.uploads.AdmitUpload(ctx, &pb.AdmitUploadRequest{
 			StripeId: u.stripeID, PayloadSize: geometry.GetPayloadSize(), State: state, BytesPerSecond: uint64(bytesPerSecond),
-			IsLimitedLocally: u.encoder.isBottleneck(),
+			IsLimitedLocally: u.encoder.isBottleneck(), SendSize: geometry.GetGroupSize() * uint64(geometry.GetGroupCount()),
 		})
 		if response.GetIsAdmitted() {
 			p.dialer.ShareLink(response.SenderCount, 3*slotRenewalInterval)
@@ -36,6 +47,9 @@ func (u *stripeUpload) waitForSlot(ctx context.Context) (release func()) {
 	}
 	for {
 		if response, err := reportState(ctx, pb.AdmitUploadRequest_STATE_WAITING, 0); err != nil || response.GetIsAdmitted() {
+			if rate := response.GetPacedBytesPerSecond(); rate > 0 {
+				u.encoder.schedule = &sendSchedule{start: time.Now(), groupCount: geometry.GetGroupCount(), bytesPerSecond: float64(rate)}
+			}
 			break
 		}
 		p.progress.reportActivity()
@@ -44,10 +58,31 @@ func (u *stripeUpload) waitForSlot(ctx context.Context) (release func()) {
 	go func() {
 		// A cancelled renewal could reach the core after the end.
 		callContext, start := context.WithoutCancel(ctx), time.Now()
-		for timing.Sleep(slotContext, slotRenewalInterval) == nil {
-			_, _ = reportState(callContext, pb.AdmitUploadRequest_STATE_SENDING, float64(u.sentBytes.Load())/time.Since(start).Seconds())
+		getRate := func() float64 {
+			return float64(u.sentBytes.Load()) / max(time.Since(start), time.Millisecond).Seconds()
 		}
-		_, _ = reportState(callContext, pb.AdmitUploadRequest_STATE_ENDED, 0)
+		for timing.Sleep(slotContext, slotRenewalInterval) == nil {
+			_, _ = reportState(callContext, pb.AdmitUploadRequest_STATE_SENDING, getRate())
+		}
+		_, _ = reportState(callContext, pb.AdmitUploadRequest_STATE_ENDED, getRate())
 	}()
 	return release
+}
+
+// sendSchedule paces the groups of a stripe evenly. A stream that has fallen behind, as during its handshake, catches up.
+type sendSchedule struct {
+	start          time.Time
+	groupCount     int
+	bytesPerSecond float64
+}
+
+// waitForPiece returns how many bytes a group that has sent sentSize may write next. The groups take turns.
+func (s *sendSchedule) waitForPiece(ctx context.Context, groupIndex int, sentSize uint64) (pieceSize int, err error) {
+	groupRate := s.bytesPerSecond / float64(s.groupCount)
+	pieceSize = max(int(groupRate*pacingInterval.Seconds()), minPacedSize)
+	dueSeconds := float64(sentSize+uint64(pieceSize*groupIndex/s.groupCount)) / groupRate
+	if delay := time.Duration(dueSeconds*float64(time.Second)) - time.Since(s.start); delay > 0 {
+		err = timing.Sleep(ctx, delay)
+	}
+	return pieceSize, err
 }

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/time/rate"
+
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
@@ -41,6 +43,8 @@ type Compaction struct {
 	ReportWork func()
 	// ReportSwitch, if set, receives the counts of each switch.
 	ReportSwitch func(*pb.CompactProgress)
+	// Limiter, if set, paces the bytes of the new fragments.
+	Limiter *rate.Limiter
 }
 
 // compactor runs one Compaction.
@@ -130,8 +134,9 @@ func (c *compactor) runPlan(ctx context.Context, run *planRun) error {
 		return nil
 	}
 	pipeline := newPipeline(Job{
-		Runtime: c.Runtime, Collection: c.Collection, Report: func(*pb.ProtectProgress) { c.ReportWork() },
+		Runtime: c.Runtime, Collection: c.Collection, Limiter: c.Limiter, Report: func(*pb.ProtectProgress) { c.ReportWork() },
 	}, pb.NewDurabilityClient(c.Runtime.Core), defaultLimits)
+	pipeline.enableAdmission()
 	var writeErr error
 	_ = pipeline.runSession(ctx, func(ctx context.Context) error {
 		writeErr = c.replaceSources(ctx, pipeline, run, copied)

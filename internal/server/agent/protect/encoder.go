@@ -43,7 +43,9 @@ type rangeFiller interface {
 // stripeEncoder turns a payload into group streams.
 type stripeEncoder struct {
 	// limiter, if set, paces the streams.
-	limiter  *rate.Limiter
+	limiter *rate.Limiter
+	// schedule is nil unless the core paces the stripe.
+	schedule *sendSchedule
 	payload  rangeFiller
 	geometry erasure.Geometry
 	// workers bounds the batches being encoded, over all stripes of a job, and admits them in order.

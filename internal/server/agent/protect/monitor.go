@@ -42,6 +42,9 @@ const (
 	reassignmentCost = time.Second
 	// A group of up to maxSmallGroupSize is moved as soon as its store has not answered for that time.
 	maxSmallGroupSize = 512 << 10
+	// While other jobs fill the link, a probe's handshake and a second copy delay them all. So the store of a paced stripe
+	// gets busyLinkDelay more before it is probed or moved, and twice that before it has failed.
+	busyLinkDelay = 3 * time.Second
 )
 
 // uploadSummary compares the latest attempts of a stripe's groups.
@@ -216,8 +219,16 @@ func (m *attemptMonitor) probeStore(ctx context.Context) (isAnswered bool) {
 	return true
 }
 
+func (u *stripeUpload) getGracePeriod() time.Duration {
+	if u.isPaced() {
+		return busyLinkDelay
+	}
+	return 0
+}
+
 func (m *attemptMonitor) checkLiveness(ctx context.Context) error {
-	if time.Since(m.lastContact) < probeDelay && time.Since(m.lastProgress) < stallTimeout/2 || time.Since(m.lastProbe) < rateInterval {
+	gracePeriod := m.upload.getGracePeriod()
+	if time.Since(m.lastContact) < probeDelay+gracePeriod && time.Since(m.lastProgress) < stallTimeout/2 || time.Since(m.lastProbe) < rateInterval {
 		return nil
 	}
 	m.probeStore(ctx)
@@ -226,7 +237,7 @@ func (m *attemptMonitor) checkLiveness(ctx context.Context) error {
 		return nil //nolint:nilerr // the upload has ended and has its own result
 	}
 	site := m.attempt.getGroup().GetSite()
-	if silence := time.Since(m.lastContact); silence >= idleTimeout && m.upload.getSummary().contactCount >= len(m.upload.attempts)/2 {
+	if silence := time.Since(m.lastContact); silence >= idleTimeout+2*gracePeriod && m.upload.getSummary().contactCount >= len(m.upload.attempts)/2 {
 		return errcode.New(errcode.Unavailable, "the store of site %q has not responded for %v", site, silence.Round(time.Millisecond))
 	}
 	if time.Since(m.lastProgress) > stallTimeout {
@@ -238,7 +249,7 @@ func (m *attemptMonitor) checkLiveness(ctx context.Context) error {
 // isSmallAndSilent reports whether the store of a small group, unlike most others, has neither acknowledged it nor answered
 // a probe within reassignmentCost.
 func (m *attemptMonitor) isSmallAndSilent(ctx context.Context, summary uploadSummary) bool {
-	if m.attempt.number > 0 || m.upload.encoder.geometry.GetGroupSize() > maxSmallGroupSize || !m.mayMove(summary) ||
+	if m.attempt.number > 0 || m.upload.isPaced() || m.upload.encoder.geometry.GetGroupSize() > maxSmallGroupSize || !m.mayMove(summary) ||
 		time.Since(m.attempt.start) < rateInterval || !m.lastProbe.IsZero() {
 		return false
 	}
@@ -249,7 +260,7 @@ func (m *attemptMonitor) isSmallAndSilent(ctx context.Context, summary uploadSum
 
 func (m *attemptMonitor) mayMove(summary uploadSummary) bool {
 	return summary.medianDuration != 0 && m.upload.pipeline.sendingStripeCount.Load() == 0 && !m.hasNoSubstitute &&
-		m.attempt.number+2 < maxAttemptCount
+		m.attempt.number+2 < maxAttemptCount && (!m.upload.isPaced() || time.Since(m.attempt.start) > summary.medianDuration+busyLinkDelay)
 }
 
 // isWorthMoving reports whether another site would finish the group sooner. While other stripes are

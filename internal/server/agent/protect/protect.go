@@ -95,9 +95,7 @@ func Run(ctx context.Context, job Job) error {
 	}
 	p := newPipeline(job, pb.NewDurabilityClient(job.Runtime.Core), limits)
 	p.blobs, p.saved = pb.NewBlobsClient(job.Runtime.Core), newOwnerReader(job.Runtime, job.Collection.GetName())
-	if hasVersion4(job.Runtime) {
-		p.uploads = pb.NewUploadsClient(job.Runtime.Core)
-	}
+	p.enableAdmission()
 	return p.runJob(ctx)
 }
 

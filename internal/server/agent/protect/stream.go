@@ -82,6 +82,13 @@ func (s *groupStream) consumeBytes(write func([]byte) (int, error)) (int, error)
 	if err != nil {
 		return 0, err
 	}
+	if schedule := s.encoder.schedule; schedule != nil {
+		pieceSize, err := schedule.waitForPiece(s.ctx, s.groupIndex, s.sentBytes.Load())
+		if err != nil {
+			return 0, err
+		}
+		data = data[:min(len(data), pieceSize)]
+	}
 	size, err := write(data)
 	s.pending = s.pending[size:]
 	s.sentBytes.Add(uint64(size))

@@ -18,6 +18,7 @@ import (
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/network/peerhealth"
 	"github.com/fedstore/fedstore/internal/network/storeclient"
+	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
@@ -46,6 +47,9 @@ type stripeUpload struct {
 	mutex    sync.Mutex
 	attempts []*attempt // the latest of each group
 }
+
+// isPaced also means that other jobs keep the link busy.
+func (u *stripeUpload) isPaced() bool { return u.encoder.schedule != nil }
 
 // attempt is one upload of one group to one placement.
 type attempt struct {
@@ -208,6 +212,9 @@ func (u *stripeUpload) transferGroup(ctx context.Context, current *attempt) (*pb
 	var acknowledgement *pb.GroupAcknowledgement
 	var uploadError error
 	var uploading sync.WaitGroup
+	if u.isPaced() && current.number == 0 {
+		uploadContext = transport.WithSingleConnection(uploadContext)
+	}
 	uploading.Go(func() {
 		defer finish()
 		acknowledgement, uploadError = storeclient.PutGroup(uploadContext, u.pipeline.dialer, current.stripe, current.groupIndex, current.logIndex, current.stream)

@@ -143,7 +143,7 @@ func registerService(
 	monitor.Register(runtime)
 	pb.RegisterArchivesServer(runtime.Server, archives.NewService(runtime, replica, authorizer, monitor, requester))
 	jobs.Register(runtime, replica, authorizer)
-	uploads.Register(runtime, authorizer)
+	uploads.Register(runtime, consensusNode, authorizer)
 	pb.RegisterBlobsServer(runtime.Server, server)
 	pb.RegisterCompactionsServer(runtime.Server, server)
 	pb.RegisterDurabilityServer(runtime.Server, server)

@@ -22,6 +22,11 @@ const (
 	minLargeSize = 64 << 20
 	// uploadExpiry frees the slot of an agent that is dead or paused.
 	uploadExpiry = 5 * time.Second
+	// A stripe can hold its slot for minutes. After maxWaitDuration, an owner that is sending nothing gets one of
+	// minSlotCount further slots, unless the queue has moved in that time.
+	maxWaitDuration = 20 * time.Second
+	// An upload of up to maxUnqueuedSize bytes does not wait for its own agent's, whose sessions already share one rate.
+	maxUnqueuedSize = 5 << 20
 )
 
 type upload struct {
@@ -33,50 +38,102 @@ type upload struct {
 	// bytesPerSecond is nil until the upload has measured it.
 	bytesPerSecond *uint64
 	expiry         time.Time
+	// sendSize is 0 if the agent is of an earlier release, which cannot be paced.
+	sendSize    uint64
+	hasWaited   bool
+	arrivalTime time.Time
+	// pacedRate is 0, or in bytes per second. A paced upload gives up its slot at scheduleEnd, when it should have sent its last byte.
+	pacedRate   uint64
+	scheduleEnd time.Time
+}
+
+// hasSlot is false for a paced upload that only waits for its stores, or is late.
+func (u *upload) hasSlot(now time.Time) bool {
+	return u.isAdmitted && (u.pacedRate == 0 || now.Before(u.scheduleEnd))
 }
 
 // queue has the uploads of one site, in order of arrival. It is safe for concurrent use.
 type queue struct {
 	mutex   sync.Mutex
 	uploads []*upload
+	pacing  pacingState
+	// endTimes has, by isLarge, when an upload last ended.
+	endTimes map[bool]time.Time
 }
 
 // updateUpload records request, and returns a channel that is closed once its upload is admitted.
 func (q *queue) updateUpload(publisher *pb.Publisher, request *pb.AdmitUploadRequest, linkBytesPerSecond uint64) <-chan struct{} {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	index := slices.IndexFunc(q.uploads, func(u *upload) bool { return u.publisherID == publisher.Id && u.stripeID == request.StripeId })
-	if index < 0 {
-		index = len(q.uploads)
-		q.uploads = append(q.uploads, &upload{
+	current := q.findUpload(publisher.Id, request.StripeId)
+	if current == nil {
+		current = &upload{
 			publisherID: publisher.Id, stripeID: request.StripeId, owner: publisher.Owner,
-			isLarge: request.PayloadSize >= minLargeSize, admitted: make(chan struct{}),
-		})
+			isLarge: request.PayloadSize >= minLargeSize, sendSize: request.SendSize, arrivalTime: time.Now(), admitted: make(chan struct{}),
+		}
+		q.uploads = append(q.uploads, current)
 	}
-	now, current := time.Now(), q.uploads[index]
+	now := time.Now()
 	current.expiry = now.Add(uploadExpiry)
 	switch request.State {
 	case pb.AdmitUploadRequest_STATE_SENDING: // Another core, or an earlier process, may have admitted it.
 		current.admitUpload()
 		current.bytesPerSecond, current.isLimitedLocally = new(min(request.BytesPerSecond, linkBytesPerSecond)), request.IsLimitedLocally
+		if current.isLimitedLocally {
+			current.pacedRate = 0 // It cannot keep its schedule, so it counts with its measured rate.
+		}
 	case pb.AdmitUploadRequest_STATE_ENDED:
 		current.expiry = now
+		if q.endTimes == nil {
+			q.endTimes = map[bool]time.Time{}
+		}
+		q.endTimes[current.isLarge] = now
+		if current.pacedRate > 0 {
+			q.pacing.addUploadRate(min(request.BytesPerSecond, linkBytesPerSecond))
+		}
 	default:
+		if current.sendSize > 0 && current.sendSize <= maxUnqueuedSize && !q.hasOtherPublisher(publisher.Id) {
+			current.admitUpload()
+		}
 	}
-	q.uploads = slices.DeleteFunc(q.uploads, func(u *upload) bool { return !u.expiry.After(now) })
-	for next := q.selectUpload(linkBytesPerSecond); next != nil; next = q.selectUpload(linkBytesPerSecond) {
-		next.admitUpload()
-	}
+	q.admitUploads(linkBytesPerSecond)
+	current.hasWaited = current.hasWaited || !current.isAdmitted
 	return current.admitted
 }
 
-// countSenders returns the number of agents that have an admitted upload that is not limited locally.
+// findUpload requires q.mutex.
+func (q *queue) findUpload(publisherID, stripeID uint64) *upload {
+	index := slices.IndexFunc(q.uploads, func(u *upload) bool { return u.publisherID == publisherID && u.stripeID == stripeID })
+	if index < 0 {
+		return nil
+	}
+	return q.uploads[index]
+}
+
+// hasOtherPublisher requires q.mutex.
+func (q *queue) hasOtherPublisher(publisherID uint64) bool {
+	return slices.ContainsFunc(q.uploads, func(u *upload) bool { return u.publisherID != publisherID })
+}
+
+// admitUploads fills the free slots. It requires q.mutex.
+func (q *queue) admitUploads(linkBytesPerSecond uint64) {
+	now := time.Now()
+	q.uploads = slices.DeleteFunc(q.uploads, func(u *upload) bool { return !u.expiry.After(now) })
+	var admitted []*upload
+	for next := q.selectUpload(linkBytesPerSecond, now); next != nil; next = q.selectUpload(linkBytesPerSecond, now) {
+		next.admitUpload()
+		admitted = append(admitted, next)
+	}
+	q.scheduleUploads(admitted, linkBytesPerSecond, now)
+}
+
+// countSenders returns the number of agents that have an upload with a slot that is not limited locally.
 func (q *queue) countSenders() uint32 {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	publisherIDs := map[uint64]bool{}
+	publisherIDs, now := map[uint64]bool{}, time.Now()
 	for _, current := range q.uploads {
-		if current.isAdmitted && !current.isLimitedLocally {
+		if current.hasSlot(now) && !current.isLimitedLocally {
 			publisherIDs[current.publisherID] = true
 		}
 	}
@@ -91,29 +148,40 @@ func (u *upload) admitUpload() {
 }
 
 // selectUpload returns nil, or the first waiting upload that has a slot, of the owners with the fewest admitted ones.
-func (q *queue) selectUpload(linkBytesPerSecond uint64) (selected *upload) {
+func (q *queue) selectUpload(linkBytesPerSecond uint64, now time.Time) (selected *upload) {
 	countsBySize, countsByOwner := map[bool]uint64{}, map[string]int{}
-	var measuredRate, assumedRate, linkLimitedCount uint64
+	// achievedRate differs from measuredRate in the paced uploads, most of which end before their first report.
+	var measuredRate, assumedRate, achievedRate, linkLimitedCount, pacedCount uint64
 	for _, current := range q.uploads {
 		if !current.isAdmitted {
 			continue
 		}
-		countsBySize[current.isLarge]++
 		countsByOwner[current.owner]++
 		if !current.isLimitedLocally {
 			linkLimitedCount++
 		}
-		if current.bytesPerSecond != nil {
+		if current.pacedRate > 0 {
+			pacedCount++
+			achievedRate += q.pacing.uploadRate
+		}
+		if !current.hasSlot(now) {
+			continue
+		}
+		countsBySize[current.isLarge]++
+		if current.bytesPerSecond != nil && current.pacedRate == 0 {
 			measuredRate += *current.bytesPerSecond
 		} else {
 			assumedRate += min(assumedBytesPerSecond, linkBytesPerSecond/minSlotCount)
 		}
 	}
-	hasIdleLink := measuredRate+assumedRate < linkBytesPerSecond/3*2 && linkLimitedCount < max(maxSlowCount, measuredRate/minBytesPerSecond)
+	maxCount := max(maxSlowCount, (measuredRate+achievedRate)/minBytesPerSecond)
+	hasIdleLink := measuredRate+assumedRate < linkBytesPerSecond/3*2 && linkLimitedCount < maxCount
 	// The link may also be faster than declared. Each upload then needs assumedBytesPerSecond of the measured total.
 	hasFasterLink := measuredRate > linkBytesPerSecond && countsBySize[false]+countsBySize[true] < measuredRate/assumedBytesPerSecond
 	for _, current := range q.uploads {
-		hasSlot := hasIdleLink || hasFasterLink || countsBySize[current.isLarge] < minSlotCount
+		hasSlot := hasIdleLink || hasFasterLink || countsBySize[current.isLarge] < minSlotCount && (current.isLarge || pacedCount < maxCount)
+		isOverdue := min(now.Sub(current.arrivalTime), now.Sub(q.endTimes[current.isLarge])) >= maxWaitDuration
+		hasSlot = hasSlot || isOverdue && countsByOwner[current.owner] == 0 && countsBySize[current.isLarge] < 2*minSlotCount && pacedCount < maxCount
 		if !current.isAdmitted && hasSlot && (selected == nil || countsByOwner[current.owner] < countsByOwner[selected.owner]) {
 			selected = current
 		}

@@ -114,3 +114,17 @@ func TestSilentUploadsLoseTheirSlots(t *testing.T) {
 		require.Equal(t, []uint64{4, 5}, requestSlots(&q, "alice", 4, 9))
 	})
 }
+
+func TestOwnerBehindLongStripesGetsAFurtherSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var q queue
+		var admittedIDs []uint64
+		for start := time.Now(); len(admittedIDs) == 0; time.Sleep(time.Second) {
+			require.LessOrEqual(t, time.Since(start), maxWaitDuration)
+			reportRates(&q, 1, minSlotCount, linkRate/minSlotCount)
+			require.Empty(t, requestSlots(&q, "alice", 4, 9))
+			admittedIDs = requestSlots(&q, "bob", 10, 19)
+		}
+		require.Equal(t, []uint64{10}, admittedIDs)
+	})
+}

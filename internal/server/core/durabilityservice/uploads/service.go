@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/bandwidth"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers"
@@ -24,13 +25,15 @@ type service struct {
 	pb.UnimplementedUploadsServer
 	callers *callers.Authorizer
 	trust   *identity.Trust
+	site    string
+	replica *consensus.Node
 	// queues maps a site's name to its *queue. The agents of a site whose core is down call another core.
 	queues sync.Map
 }
 
 // Register serves pb.UploadsServer on runtime.Server.
-func Register(runtime *node.Runtime, authorizer *callers.Authorizer) {
-	pb.RegisterUploadsServer(runtime.Server, &service{callers: authorizer, trust: runtime.Trust})
+func Register(runtime *node.Runtime, replica *consensus.Node, authorizer *callers.Authorizer) {
+	pb.RegisterUploadsServer(runtime.Server, &service{callers: authorizer, trust: runtime.Trust, site: runtime.Principal.Site, replica: replica})
 }
 
 // AdmitUpload implements pb.UploadsServer.
@@ -41,11 +44,17 @@ func (s *service) AdmitUpload(ctx context.Context, request *pb.AdmitUploadReques
 	}
 	stored, _ := s.queues.LoadOrStore(publisher.Site, &queue{})
 	siteQueue, response := stored.(*queue), &pb.AdmitUploadResponse{}
-	linkRate := cmp.Or(s.trust.GetSite(publisher.Site).GetLinkBytesPerSecond(), bandwidth.DefaultLinkBytesPerSecond)
+	var consensusSize uint64
+	if publisher.Site == s.site {
+		consensusSize, _ = s.replica.GetTraffic()
+	}
+	declaredRate := s.trust.GetSite(publisher.Site).GetLinkBytesPerSecond()
+	siteQueue.observeLink(consensusSize, declaredRate == 0)
+	linkRate := cmp.Or(declaredRate, bandwidth.DefaultLinkBytesPerSecond)
 	if admitted := siteQueue.updateUpload(publisher, request, linkRate); request.State != pb.AdmitUploadRequest_STATE_ENDED {
 		select {
 		case <-admitted:
-			response.IsAdmitted = true
+			response.IsAdmitted, response.PacedBytesPerSecond = true, siteQueue.getPacedRate(publisher.Id, request.StripeId)
 		case <-time.After(pollTimeout):
 		}
 	}

@@ -61,7 +61,7 @@ func (s *Service) ResolveRegions(
 		required = request.Region
 	}
 	response := &pb.ResolveRegionsResponse{SupportsRules: true, RegionVersion: rules.Version, LogIndex: state.AppliedIndex}
-	if request.MinLogIndex == 0 && len(request.Files) == 0 {
+	if request.MinLogIndex == 0 && len(request.Files) == 0 && s.preconnects.allowPreconnect(collection.PublisherId) {
 		response.Stores = listPartnerStores(state.Table, collection.AgentSite, required)
 	}
 	isNarrower := func(other string) bool { return other != required && rules.IsInside(other, required) }

@@ -3,6 +3,8 @@
 package writer
 
 import (
+	"sync/atomic"
+
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/health"
@@ -19,6 +21,10 @@ type Service struct {
 	health    *health.Monitor
 	manifests *manifests.Service
 	trust     *identity.Trust
+
+	preconnects preconnectLimiter
+	// reservingCount counts the running calls of ReserveStripes.
+	reservingCount atomic.Int32
 }
 
 // NewService returns the Service of a core.

@@ -47,9 +47,11 @@ func (s *Service) ReserveStripes(ctx context.Context, request *pb.ReserveStripes
 		return nil, err
 	}
 	request.AvoidSites = s.addSuspectedSites(request.AvoidSites)
+	pendingCount := int(s.reservingCount.Add(1)) - 1
+	defer s.reservingCount.Add(-1)
 	stripes, logIndex, err := s.proposePlan(ctx, func(state local.Snapshot) (*pb.DurabilityCommand, error) {
 		activeVersion := s.replica.GetVersion(raftgroup.Durability)
-		command, err := planReservation(state, activeVersion, publisher, collection, request)
+		command, err := planReservation(state, activeVersion, publisher, collection, request, pendingCount)
 		if err != nil {
 			return nil, err
 		}
@@ -83,7 +85,7 @@ func (s *Service) ReserveStripes(ctx context.Context, request *pb.ReserveStripes
 
 func planReservation(
 	state local.Snapshot, activeVersion uint32, publisher *pb.Publisher, collection *pb.Collection,
-	request *pb.ReserveStripesRequest,
+	request *pb.ReserveStripesRequest, pendingCount int,
 ) (*pb.DurabilityCommand, error) {
 	reservation := &pb.ReserveStripesCommand{RequestId: request.RequestId, RetainUntilNs: request.RetainUntilNs, Purpose: request.Purpose}
 	command := &pb.DurabilityCommand{
@@ -104,6 +106,7 @@ func planReservation(
 	}
 	collectionRegion := cmp.Or(collection.Region, local.GetDefaultRegion(state.Table, publisher.Site))
 	planner := placement.Planner{Table: state.Table, Random: local.NewRandom(), OwnerSite: publisher.Site, AvoidSites: request.AvoidSites}
+	planner.PendingCount = pendingCount
 	planner.IsExcluded = func(site string) bool { return slices.Contains(request.ExcludeSites, site) }
 	for _, payloadSize := range request.PayloadSizes {
 		stripe := &pb.Stripe{

@@ -1,0 +1,41 @@
+# Paced uploads at a busy site
+
+**Problem.** [Admission](upload-admission.md) was built for jobs of 10 MB and more. With 144 jobs of 2.6 to 31 MB at each of 14 sites, protects took 2.4 times
+the links' limit. The runs below have one such site among 14, on packet-level links of 200 Mbit/s, 40 ms and 0.02% loss, with load averages of 170 to 570 on 32 cores.
+Each figure is one run.
+
+## Where the bytes went
+
+| Suspect | Finding |
+|---|---|
+| Layout and padding | 8+2 from 1 MiB on, and stores add the local parity. A job of 2 MB does need 1.25 copies |
+| Stripes that bypass admission | 89 of 144 jobs, with 40% of the bytes. They all start at once, on unpaced connections |
+| Losses | 13% of the segments were retransmitted |
+| Groups sent again | 203 of 1,440. A probe of a store needs a new connection, which the full queue delays beyond its timeout |
+| Connections | 97 opened for each job, of which 10 to 30 carry data. Each job opened a connection and a session to all 13 stores, and then waited |
+| Idle slots | A slot spans about five round trips of handshakes and syncs, and 0.6 s of sending |
+| The log of `durability` | 11 kB for each job: its commit 7.6 after compression, its stage 2.1, its reservation 1.3. The leader sent 175 kB for each job |
+| Placement | Planners that share a view all choose its ten emptiest sites, whose downlinks then get 1.3 times the mean |
+
+## Design
+
+The site's core gives a waiting upload a fixed rate, and passes its slot on when its last byte is *due*, not when it is acknowledged. Handshakes and syncs therefore overlap
+the next upload, and the sum of the rates is always 92% of the link, less the core's own traffic. The agent writes each group to one plain connection on that schedule.
+If the link is slower than declared, or a path loses packets, uploads fall behind, and the existing bound of twelve applies.
+
+| Variant | Time ÷ limit | Sent ÷ needed | Groups sent again | Connections opened | Slowest `cat`, s | CPU of all nodes, s |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 1.31 | 1.53 | 203 | 14,041 | 8.2 | 307 |
+| Paced admission, with preconnects for at most three agents in 2 s | 1.07 | 1.07 | 0 | 2,286 | 0.42 | 162 |
+
+| Option | Assessment |
+|---|---|
+| Admit small stripes into the existing slots | Not built. By the times above, three slots leave a third of the link idle, and more slots overflow it whenever their idle times do not overlap |
+| A multipath session for each group | It stays for stripes from 64 MiB on, for a site's last medium ones, and for an agent that is alone. It needs at least twice the connections, and ends before its controller has converged |
+| Pace every stripe | Not built. The last stripes of a backlog would have ten connections, which carry 20 Mbit/s at 1% loss |
+
+## Placement from a stale view
+
+Stripes from 16 MiB on list alternatives, and `Apply` chooses. For smaller ones that would add a third to each reservation. Their planner adds noise to the fills instead.
+A fixed 1% of the pledge made the fills uneven for a sole writer, and two tests failed. The noise is now what the unseen reservations could change, estimated from those pending at the
+same core. For 2,016 stripes from one view, the busiest site gets 1.11 times the mean instead of 1.30.
