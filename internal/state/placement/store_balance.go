@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -62,7 +63,8 @@ func getRequiredDiskCount(dataFragmentCount int) int {
 	return dataFragmentCount + 2
 }
 
-// drawStore is selectStore for a new stripe. A store that is far emptier than the others of its site would get all of the
+// drawStore is selectStore for a new stripe. Concurrent planners share one view, so it draws among the stores whose fills
+// are within half of the gap that rebalancing leaves. A store that is far emptier than the others of its site would get all of the
 // site's writes, so it takes part only often enough to get maxWriteShare times a peer's.
 func (p *Planner) drawStore(site *pb.StorageSite, dataFragmentCount int, fragmentBytes uint64) *pb.StorageStore {
 	diskCount := getRequiredDiskCount(dataFragmentCount)
@@ -78,10 +80,19 @@ func (p *Planner) drawStore(site *pb.StorageSite, dataFragmentCount int, fragmen
 		return emptiest
 	}
 	median, peerCount := GetStoreFill(stores[len(stores)/2]), float64(len(stores)-1)
-	return selectStore(slices.DeleteFunc(stores, func(store *pb.StorageStore) bool {
+	var best *pb.StorageStore
+	bestScore := math.Inf(1)
+	for _, store := range stores {
 		fill := GetStoreFill(store)
 		// A larger store needs more writes only to keep its fill.
 		weight := maxWriteShare * max(1, float64(fill.CapacityBytes)/float64(median.CapacityBytes))
-		return median.Exceeds(fill, fragmentBytes*uint64(dataFragmentCount+1)) && p.Random.Float64() >= weight/(weight+peerCount)
-	}), diskCount, fragmentBytes)
+		if median.Exceeds(fill, fragmentBytes*uint64(dataFragmentCount+1)) && p.Random.Float64() >= weight/(weight+peerCount) {
+			continue
+		}
+		_, usedFraction := measureStore(store, fragmentBytes)
+		if score := usedFraction + p.Random.Float64()*maxFillGap/2; score < bestScore {
+			best, bestScore = store, score
+		}
+	}
+	return best
 }

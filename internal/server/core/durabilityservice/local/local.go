@@ -3,8 +3,6 @@
 package local
 
 import (
-	"sync/atomic"
-
 	"github.com/fedstore/fedstore/internal/consensus"
 )
 
@@ -13,5 +11,5 @@ type Replica struct {
 	*consensus.Node
 	admissions      admissionWindows
 	stripeProposals stripeProposals
-	sharedTable     atomic.Pointer[sharedTable]
+	sharedTable     sharedTable
 }

@@ -1,12 +1,16 @@
 package local
 
 import (
+	"sync"
+
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 )
 
 // sharedTable is the site table at one log index.
 type sharedTable struct {
+	// mutex is held while the table is decoded, since one entry wakes the polls of all stores of the site.
+	mutex        sync.Mutex
 	appliedIndex uint64
 	table        *keyspace.SiteTable
 }
@@ -14,16 +18,17 @@ type sharedTable struct {
 // OpenSharedSnapshot is OpenSnapshot for frequent calls, which must not modify the table. It decodes the table once for
 // each log index, since that takes milliseconds with thousands of disks.
 func (r *Replica) OpenSharedSnapshot() (Snapshot, error) {
+	shared := &r.sharedTable
+	shared.mutex.Lock()
+	defer shared.mutex.Unlock()
 	view := r.OpenView(raftgroup.Durability)
-	shared := r.sharedTable.Load()
-	if shared == nil || shared.appliedIndex != view.AppliedIndex {
+	if shared.table == nil || shared.appliedIndex != view.AppliedIndex {
 		table, err := keyspace.LoadSiteTable(view)
 		if err != nil {
 			view.Close()
 			return Snapshot{}, err
 		}
-		shared = &sharedTable{view.AppliedIndex, table}
-		r.sharedTable.Store(shared)
+		shared.appliedIndex, shared.table = view.AppliedIndex, table
 	}
 	return Snapshot{View: view, Table: shared.table}, nil
 }

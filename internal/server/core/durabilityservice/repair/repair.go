@@ -47,7 +47,7 @@ func (s *Service) ListRepairs(ctx context.Context, request *pb.ListRepairsReques
 }
 
 func (s *Service) readRepairPage(ctx context.Context, caller principal.Principal, cursor []byte) (*pb.ListRepairsResponse, error) {
-	state, err := s.replica.OpenSnapshot()
+	state, err := s.replica.OpenSharedSnapshot()
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +98,7 @@ func (s *Service) FinishRepairs(ctx context.Context, request *pb.FinishRepairsRe
 // verifyOutcomes returns the outcomes whose pending groups still exist. It turns one whose
 // acknowledgement was not signed by the target into a failure.
 func (s *Service) verifyOutcomes(caller principal.Principal, outcomes []*pb.RepairOutcome) ([]*pb.RepairResult, error) {
-	state, err := s.replica.OpenSnapshot()
+	state, err := s.replica.OpenSharedSnapshot()
 	if err != nil {
 		return nil, err
 	}
