@@ -52,7 +52,7 @@ func getScheduledDuration(pacedRate uint64) time.Duration {
 
 func TestPacedUploadsFillTheLinkWhileOthersWaitForTheirStores(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		require.InDelta(t, 100.0/payloadPercent, measureBacklog(&queue{}, 120, getScheduledDuration), 0.03)
+		require.InDelta(t, 100.0/payloadPercent, measureBacklog(&queue{}, 300, getScheduledDuration), 0.03)
 	})
 }
 
@@ -62,7 +62,7 @@ func TestPacedUploadsLeaveRoomForConsensus(t *testing.T) {
 		q.observeLink(0, false)
 		time.Sleep(time.Second)
 		q.observeLink(linkRate/4, false)
-		require.InDelta(t, 100.0/(payloadPercent-25), measureBacklog(&q, 120, getScheduledDuration), 0.03)
+		require.InDelta(t, 100.0/(payloadPercent-25), measureBacklog(&q, 300, getScheduledDuration), 0.03)
 	})
 }
 
