@@ -39,3 +39,9 @@ If the link is slower than declared, or a path loses packets, uploads fall behin
 Stripes from 16 MiB on list alternatives, and `Apply` chooses. For smaller ones that would add a third to each reservation. Their planner adds noise to the fills instead.
 A fixed 1% of the pledge made the fills uneven for a sole writer, and two tests failed. The noise is now what the unseen reservations could change, estimated from those pending at the
 same core. For 2,016 stripes from one view, the busiest site gets 1.11 times the mean instead of 1.30.
+
+## Machines that are slower than the link
+
+At full size each of a site's 18 machines had a nineteenth of its link. Admission stopped at two thirds of the link, and took agents in order of arrival, so several of one machine.
+It now prefers the machine with the fewest uploads, by the address of its calls, and gives each two while less than 85% of the link is in use. Raising the two thirds for all would
+add uploads at a site with one machine, where they gain nothing.

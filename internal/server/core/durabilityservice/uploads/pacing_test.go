@@ -18,7 +18,7 @@ func runAgent(q *queue, id, sendSize uint64, getDuration func(pacedRate uint64) 
 	publisher, request := &pb.Publisher{Id: id}, &pb.AdmitUploadRequest{StripeId: id, PayloadSize: sendSize, SendSize: sendSize}
 	for isAdmitted := false; !isAdmitted; {
 		select {
-		case <-q.updateUpload(publisher, request, linkRate):
+		case <-q.updateUpload(publisher, "", request, linkRate):
 			isAdmitted = true
 		case <-time.After(pollTimeout):
 		}
@@ -26,7 +26,7 @@ func runAgent(q *queue, id, sendSize uint64, getDuration func(pacedRate uint64) 
 	duration := getDuration(q.getPacedRate(id, id))
 	time.Sleep(duration)
 	request.State, request.BytesPerSecond = ended, uint64(float64(sendSize)/duration.Seconds())
-	q.updateUpload(publisher, request, linkRate)
+	q.updateUpload(publisher, "", request, linkRate)
 }
 
 // measureBacklog returns the time in which jobCount short uploads end, as a multiple of that of the link.
@@ -103,7 +103,7 @@ func TestUploadIsPacedOnlyWhileOthersFillTheLink(t *testing.T) {
 				return stripeID
 			}
 			reportState := func(id uint64, state pb.AdmitUploadRequest_State) {
-				q.updateUpload(&pb.Publisher{Id: getPublisherID(id)}, &pb.AdmitUploadRequest{StripeId: id, State: state, SendSize: test.sendSize}, linkRate)
+				q.updateUpload(&pb.Publisher{Id: getPublisherID(id)}, "", &pb.AdmitUploadRequest{StripeId: id, State: state, SendSize: test.sendSize}, linkRate)
 			}
 			for id := range minSlotCount + 1 + test.backlogCount {
 				reportState(id, waiting)

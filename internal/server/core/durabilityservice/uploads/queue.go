@@ -1,6 +1,7 @@
 package uploads
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -14,6 +15,10 @@ const (
 	// More are admitted while all use less than two thirds of the link, since their disks, limits or machines may be the
 	// bottleneck. Until an upload has measured its rate, it counts with assumedBytesPerSecond or its share.
 	assumedBytesPerSecond = 12_500_000
+	// Several machines may each be far slower than the link. So while all use less than busyPercent of it, each machine
+	// may have hostSlotCount uploads: one fills its interface while the other waits for a busy store.
+	busyPercent   = 85
+	hostSlotCount = 2
 	// The link may be slower than declared. Beyond maxSlowCount, each upload needs minBytesPerSecond of the measured total.
 	// One that is limited locally does not count, since its rate says nothing about the link.
 	maxSlowCount      = 12
@@ -31,7 +36,7 @@ const (
 
 type upload struct {
 	publisherID, stripeID uint64
-	owner                 string
+	owner, host           string
 	isLarge, isAdmitted   bool
 	isLimitedLocally      bool
 	admitted              chan struct{}
@@ -61,14 +66,14 @@ type queue struct {
 	endTimes map[bool]time.Time
 }
 
-// updateUpload records request, and returns a channel that is closed once its upload is admitted.
-func (q *queue) updateUpload(publisher *pb.Publisher, request *pb.AdmitUploadRequest, linkBytesPerSecond uint64) <-chan struct{} {
+// updateUpload records request, which came from the address host, and returns a channel that is closed once its upload is admitted.
+func (q *queue) updateUpload(publisher *pb.Publisher, host string, request *pb.AdmitUploadRequest, linkBytesPerSecond uint64) <-chan struct{} {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	current := q.findUpload(publisher.Id, request.StripeId)
 	if current == nil {
 		current = &upload{
-			publisherID: publisher.Id, stripeID: request.StripeId, owner: publisher.Owner,
+			publisherID: publisher.Id, stripeID: request.StripeId, owner: publisher.Owner, host: host,
 			isLarge: request.PayloadSize >= minLargeSize, sendSize: request.SendSize, arrivalTime: time.Now(), admitted: make(chan struct{}),
 		}
 		q.uploads = append(q.uploads, current)
@@ -147,9 +152,9 @@ func (u *upload) admitUpload() {
 	}
 }
 
-// selectUpload returns nil, or the first waiting upload that has a slot, of the owners with the fewest admitted ones.
+// selectUpload returns nil, or the first waiting upload that has a slot, of the owners and then the hosts with the fewest admitted ones.
 func (q *queue) selectUpload(linkBytesPerSecond uint64, now time.Time) (selected *upload) {
-	countsBySize, countsByOwner := map[bool]uint64{}, map[string]int{}
+	countsBySize, countsByOwner, countsByHost := map[bool]uint64{}, map[string]int{}, map[string]int{}
 	// achievedRate differs from measuredRate in the paced uploads, most of which end before their first report.
 	var measuredRate, assumedRate, achievedRate, linkLimitedCount, pacedCount uint64
 	for _, current := range q.uploads {
@@ -157,6 +162,7 @@ func (q *queue) selectUpload(linkBytesPerSecond uint64, now time.Time) (selected
 			continue
 		}
 		countsByOwner[current.owner]++
+		countsByHost[current.host]++
 		if !current.isLimitedLocally {
 			linkLimitedCount++
 		}
@@ -178,11 +184,24 @@ func (q *queue) selectUpload(linkBytesPerSecond uint64, now time.Time) (selected
 	hasIdleLink := measuredRate+assumedRate < linkBytesPerSecond/3*2 && linkLimitedCount < maxCount
 	// The link may also be faster than declared. Each upload then needs assumedBytesPerSecond of the measured total.
 	hasFasterLink := measuredRate > linkBytesPerSecond && countsBySize[false]+countsBySize[true] < measuredRate/assumedBytesPerSecond
+	// The machines whose agents came first must not use up maxCount.
+	var hostUploadCount uint64
+	for _, count := range countsByHost {
+		hostUploadCount += uint64(min(count, hostSlotCount))
+	}
+	hasRoomForHosts := measuredRate+assumedRate < linkBytesPerSecond/100*busyPercent && hostUploadCount < maxCount
 	for _, current := range q.uploads {
-		hasSlot := hasIdleLink || hasFasterLink || countsBySize[current.isLarge] < minSlotCount && (current.isLarge || pacedCount < maxCount)
-		isOverdue := min(now.Sub(current.arrivalTime), now.Sub(q.endTimes[current.isLarge])) >= maxWaitDuration
-		hasSlot = hasSlot || isOverdue && countsByOwner[current.owner] == 0 && countsBySize[current.isLarge] < 2*minSlotCount && pacedCount < maxCount
-		if !current.isAdmitted && hasSlot && (selected == nil || countsByOwner[current.owner] < countsByOwner[selected.owner]) {
+		if current.isAdmitted {
+			continue
+		}
+		slotCount := uint64(minSlotCount)
+		if min(now.Sub(current.arrivalTime), now.Sub(q.endTimes[current.isLarge])) >= maxWaitDuration && countsByOwner[current.owner] == 0 {
+			slotCount += minSlotCount
+		}
+		hasSlot := hasIdleLink || hasFasterLink || hasRoomForHosts && countsByHost[current.host] < hostSlotCount ||
+			countsBySize[current.isLarge] < slotCount && (current.isLarge || pacedCount < maxCount)
+		if hasSlot && (selected == nil ||
+			cmp.Or(countsByOwner[current.owner]-countsByOwner[selected.owner], countsByHost[current.host]-countsByHost[selected.host]) < 0) {
 			selected = current
 		}
 	}

@@ -1,6 +1,7 @@
 package uploads
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -22,7 +23,7 @@ const (
 func reportUploads(q *queue, owner string, firstID, lastID uint64, request *pb.AdmitUploadRequest) (admittedIDs []uint64) {
 	for request.StripeId = firstID; request.StripeId <= lastID; request.StripeId++ {
 		select {
-		case <-q.updateUpload(&pb.Publisher{Id: request.StripeId, Owner: owner}, request, linkRate):
+		case <-q.updateUpload(&pb.Publisher{Id: request.StripeId, Owner: owner}, "", request, linkRate):
 			admittedIDs = append(admittedIDs, request.StripeId)
 		default:
 		}
@@ -81,7 +82,7 @@ func TestLocallyLimitedUploadsBlockOthersOnlyByTheirRates(t *testing.T) {
 // countAdmitted reports stripeCount stripes, and returns how many of the queue's uploads are then admitted.
 func countAdmitted(q *queue, request *pb.AdmitUploadRequest, stripeCount, linkBytesPerSecond uint64) int {
 	for request.StripeId = 1; request.StripeId <= stripeCount; request.StripeId++ {
-		q.updateUpload(&pb.Publisher{}, request, linkBytesPerSecond)
+		q.updateUpload(&pb.Publisher{}, "", request, linkBytesPerSecond)
 	}
 	return slices.IndexFunc(q.uploads, func(u *upload) bool { return !u.isAdmitted })
 }
@@ -126,5 +127,30 @@ func TestOwnerBehindLongStripesGetsAFurtherSlot(t *testing.T) {
 			admittedIDs = requestSlots(&q, "bob", 10, 19)
 		}
 		require.Equal(t, []uint64{10}, admittedIDs)
+	})
+}
+
+func TestMachinesThatAreSlowerThanTheLinkAllSend(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const hostCount, agentsPerHost, hostRate = 18, 8, 18_000_000
+		var q queue
+		getHost := func(id uint64) string { return fmt.Sprint(id / agentsPerHost) }
+		countsByHost := map[string]uint64{}
+		for range 10 {
+			for id := range uint64(hostCount * agentsPerHost) {
+				request := &pb.AdmitUploadRequest{StripeId: id, PayloadSize: largeSize}
+				if current := q.findUpload(id, id); current != nil && current.isAdmitted {
+					request.State, request.BytesPerSecond = sending, hostRate/countsByHost[getHost(id)]
+				}
+				q.updateUpload(&pb.Publisher{Id: id}, getHost(id), request, hostCount*hostRate)
+				clear(countsByHost)
+				for _, current := range q.uploads {
+					if current.isAdmitted {
+						countsByHost[current.host]++
+					}
+				}
+			}
+		}
+		require.GreaterOrEqual(t, 100*len(countsByHost), hostCount*busyPercent)
 	})
 }
