@@ -292,6 +292,9 @@ func (d *directoryFetch) addPage(ctx context.Context, page *pb.FetchPage) error 
 		d.nextDirectories = append(d.nextDirectories, parent)
 		d.nextWeight += int64(1 + len(entry.GetPath())/512)
 		if destination.IsDirectory(version) {
+			if entry.GetIsArchiveOnly() {
+				parent.MarkArchived()
+			}
 			continue
 		}
 		f := newFile(entry, collections[version.GetCollectionId()], d.source, 0, content.GetBlockCount(version.GetSize()))

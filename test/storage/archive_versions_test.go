@@ -1,13 +1,16 @@
 package storage
 
 import (
+	"context"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
 func TestVersionThatIsArchivedAgainIsTheLatestCopy(t *testing.T) {
@@ -93,23 +96,44 @@ func TestAdditionFollowsLinksThroughArchivedEntries(t *testing.T) {
 	})
 }
 
-// An expected failure: see journal/bugs/archive/repeated_restore_loses_archived_directory_modes.md.
 func TestRepeatedRestoreKeepsArchivedDirectoryModes(t *testing.T) {
 	runFixture(t, newTopology(5), func(t *testing.T, f *fixture) {
-		const archivedMode = 0o711
-		require.NoError(t, os.Chmod(f.getPath("runs/2026"), archivedMode))
+		archivedTime := time.Unix(1_577_836_800, 0)
+		f.writeFile("runs/2026/deep/large.raw", simtest.GenerateBytes(4, 12<<20))
+		for _, path := range []string{"runs/2026/deep", "runs/2026"} {
+			require.NoError(t, os.Chtimes(f.getPath(path), archivedTime, archivedTime))
+			require.NoError(t, os.Chmod(f.getPath(path), 0o555))
+			t.Cleanup(func() { _ = os.Chmod(f.getPath(path), 0o755) })
+		}
 		f.runAsOwner("archive", "lab:runs/2026")
+		for _, path := range []string{"runs/2026/deep", "runs/2026"} {
+			require.NoError(t, os.Chmod(f.getPath(path), 0o755))
+		}
 		f.removeOriginals("runs/2026")
 		f.publishRoot()
 
-		// An interrupted fetch leaves a directory with the default mode, and a partial file.
-		require.NoError(t, os.Mkdir(f.getPath("runs/2026"), 0o755))
-		require.NoError(t, os.WriteFile(f.getPath("runs/2026/.fedstore-0123456789abcdef-0123456789abcdef.partial"), nil, 0o600))
+		require.NoError(t, f.SetLinkRate(ownerSite, 10))
+		ctx, interrupt := context.WithCancel(t.Context())
+		go func() {
+			defer interrupt()
+			for _, err := os.Stat(f.getPath("runs/2026/deep")); err != nil && ctx.Err() == nil; _, err = os.Stat(f.getPath("runs/2026/deep")) {
+				time.Sleep(10 * time.Millisecond)
+			}
+		}()
+		_, err := f.RunCommand(ctx, f.GetUserProfile(ownerSite), "fetch", "lab:runs/2026", f.root)
+		require.Error(t, err)
+		// The owner's restriction outlasts the repetition.
+		require.NoError(t, os.Chmod(f.getPath("runs/2026"), 0o700))
 		f.publishRoot()
 		f.runAsOwner("fetch", "lab:runs/2026", f.root)
-		info, err := os.Stat(f.getPath("runs/2026"))
-		require.NoError(t, err)
-		require.NotEqualValues(t, archivedMode, info.Mode().Perm(), "the expected failure is absent; update the known issues")
-		t.Skip("expected failure: the index has the attributes of the unfinished directory")
+		for path, expectedMode := range map[string]os.FileMode{"runs/2026/deep": 0o555, "runs/2026": 0o700} {
+			info, err := os.Stat(f.getPath(path))
+			require.NoError(t, err)
+			require.Equal(t, expectedMode, info.Mode().Perm(), path)
+			require.Equal(t, archivedTime, info.ModTime(), path)
+			temporaryFiles, err := filepath.Glob(f.getPath(path + "/.fedstore-*"))
+			require.NoError(t, err)
+			require.Empty(t, temporaryFiles)
+		}
 	})
 }

@@ -56,7 +56,7 @@ type MembershipClient interface {
 	JoinSite(ctx context.Context, in *JoinSiteRequest, opts ...grpc.CallOption) (*JoinSiteResponse, error)
 	// For the core of a site whose grace period has passed.
 	ReturnSite(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*SiteRegistry, error)
-	// For cores.
+	// For cores. A user or an administrator gets only upgrade_blockers, which are then those of all sites.
 	GetSiteRelease(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*SiteRelease, error)
 	// For administrators of any site.
 	InviteSite(ctx context.Context, in *InviteSiteRequest, opts ...grpc.CallOption) (*SiteAdmission, error)
@@ -323,7 +323,7 @@ type MembershipServer interface {
 	JoinSite(context.Context, *JoinSiteRequest) (*JoinSiteResponse, error)
 	// For the core of a site whose grace period has passed.
 	ReturnSite(context.Context, *Empty) (*SiteRegistry, error)
-	// For cores.
+	// For cores. A user or an administrator gets only upgrade_blockers, which are then those of all sites.
 	GetSiteRelease(context.Context, *Empty) (*SiteRelease, error)
 	// For administrators of any site.
 	InviteSite(context.Context, *InviteSiteRequest) (*SiteAdmission, error)

@@ -1219,8 +1219,10 @@ type Tag struct {
 	ItemVersion uint64 `protobuf:"varint,3,opt,name=item_version,json=itemVersion,proto3" json:"item_version,omitempty"`
 	TimeNs      int64  `protobuf:"varint,4,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	// Regular files, which are the lines of the manifest.
-	FileCount     uint64 `protobuf:"varint,5,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
-	ManifestHash  []byte `protobuf:"bytes,6,opt,name=manifest_hash,json=manifestHash,proto3" json:"manifest_hash,omitempty"`
+	FileCount    uint64 `protobuf:"varint,5,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
+	ManifestHash []byte `protobuf:"bytes,6,opt,name=manifest_hash,json=manifestHash,proto3" json:"manifest_hash,omitempty"`
+	// The hash of a manifest of the symbolic links.
+	LinkHash      []byte `protobuf:"bytes,570,opt,name=link_hash,json=linkHash,proto3" json:"link_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1293,6 +1295,13 @@ func (x *Tag) GetFileCount() uint64 {
 func (x *Tag) GetManifestHash() []byte {
 	if x != nil {
 		return x.ManifestHash
+	}
+	return nil
+}
+
+func (x *Tag) GetLinkHash() []byte {
+	if x != nil {
+		return x.LinkHash
 	}
 	return nil
 }
@@ -2438,7 +2447,7 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\tstage_ids\x18\x02 \x03(\x04R\bstageIds\"X\n" +
 	"\x0eProjectRemoval\x12.\n" +
 	"\x05paths\x18\x01 \x03(\v2\x18.fedstore.v1.ProjectPathR\x05paths\x12\x16\n" +
-	"\x03tag\x18Z \x01(\tB\x04\x88\xb5\x18\x02R\x03tag\"\xa9\x01\n" +
+	"\x03tag\x18Z \x01(\tB\x04\x88\xb5\x18\x02R\x03tag\"\xcd\x01\n" +
 	"\x03Tag\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12!\n" +
@@ -2446,7 +2455,8 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\atime_ns\x18\x04 \x01(\x03R\x06timeNs\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x05 \x01(\x04R\tfileCount\x12#\n" +
-	"\rmanifest_hash\x18\x06 \x01(\fR\fmanifestHash\"P\n" +
+	"\rmanifest_hash\x18\x06 \x01(\fR\fmanifestHash\x12\"\n" +
+	"\tlink_hash\x18\xba\x04 \x01(\fB\x04\x88\xb5\x18\x05R\blinkHash\"P\n" +
 	"\vHeldVersion\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x01 \x01(\x04R\tattemptId\x12\"\n" +

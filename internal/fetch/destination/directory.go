@@ -29,6 +29,8 @@ type Directory struct {
 	path   string
 	// version is nil if the listing has no entry for the directory.
 	version *pb.FileVersion
+	// isArchived is set by MarkArchived.
+	isArchived bool
 	// clearedChildBits are cleared in the modes of the directory's own entries.
 	clearedChildBits fs.FileMode
 	// referenceCount counts the unfinished entries, and the listing until it has passed the directory.
@@ -43,6 +45,8 @@ type Directory struct {
 	mutex sync.Mutex
 	// isRestricted is set once the mode gives other users no more access than version does.
 	isCreated, isRestricted, hasFailure bool
+	// isNew is set if this Tree has created the directory. isCreated also covers earlier ones, and a mirror's.
+	isNew bool
 	// resumablePartials holds the names of the partial files of failed entries.
 	resumablePartials map[string]bool
 }
@@ -117,6 +121,12 @@ func (d *Directory) openInParent(parent *openDirectory, mode openMode) (*openDir
 		open.closeDirectory()
 		return nil, fmt.Errorf("restrict directory %q to mode %04o: %w", d.path, d.version.GetMode(), err)
 	}
+	if d.isArchived && d.isNew {
+		if err := d.writeMarker(open); err != nil {
+			open.closeDirectory()
+			return nil, err
+		}
+	}
 	d.isRestricted = true
 	d.tree.Mirror.recordDirectory(d.path, false)
 	d.tree.writeLog.addEntry(openedDirectory, d.path, 0, time.Time{})
@@ -135,7 +145,7 @@ func (d *Directory) findOrCreate(parent *openDirectory, mode openMode) (fs.FileI
 			return nil, err
 		}
 		if err := parent.root.Mkdir(name, creationMode); err == nil {
-			d.isCreated = true
+			d.isCreated, d.isNew = true, true
 			d.tree.writeLog.addEntry(createdDirectory, d.path, 0, time.Time{})
 		} else if !errors.Is(err, fs.ErrExist) {
 			return nil, err
@@ -242,6 +252,9 @@ func (d *Directory) finishDirectory(open *openDirectory) error {
 		d.tree.endReceipts(true)
 	}
 	if err := d.checkDistinctNames(open); err != nil {
+		return err
+	}
+	if err := d.consumeMarker(open); err != nil {
 		return err
 	}
 	if err := d.sweepDirectory(open); err != nil {

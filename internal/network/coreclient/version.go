@@ -1,11 +1,19 @@
 package coreclient
 
 import (
+	"cmp"
 	"context"
+	"strings"
+	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
 )
+
+// blockerTimeout bounds the read of the nodes that prevent an activation.
+const blockerTimeout = 5 * time.Second
 
 // RequireVersion returns errcode.Unavailable unless requiredVersion, which features need, is active. Unlike
 // that answer from a core, it is not repeated until ctx ends.
@@ -17,6 +25,10 @@ func (c *Connection) RequireVersion(ctx context.Context, requiredVersion uint32,
 	if err := c.RefreshRegistry(ctx); err != nil || getVersion() >= requiredVersion {
 		return errcode.FromRPC(err)
 	}
-	return errcode.New(errcode.Unavailable, "%s need federation version %d, but version %d is active; 'fedstore status' names the nodes that must be upgraded",
-		features, requiredVersion, getVersion())
+	ctx, cancel := context.WithTimeout(ctx, blockerTimeout)
+	defer cancel()
+	release, _ := pb.NewMembershipClient(c).GetSiteRelease(ctx, &pb.Empty{}) // The refusal stands without the names.
+	blockers := names.EscapeText(strings.Join(release.GetUpgradeBlockers(), "; "))
+	return errcode.New(errcode.Unavailable, "%s need federation version %d, but version %d is active; %s",
+		features, requiredVersion, getVersion(), cmp.Or(blockers, "'fedstore status' names the nodes that must be upgraded"))
 }

@@ -69,10 +69,16 @@ func (s *service) recordLostCore(ctx context.Context, caller principal.Principal
 }
 
 func (s *service) GetSiteRelease(ctx context.Context, _ *pb.Empty) (*pb.SiteRelease, error) {
-	if _, err := transport.RequirePeer(ctx, principal.RoleCore); err != nil {
+	caller, err := transport.RequirePeer(ctx, principal.RoleCore, principal.RoleUser, principal.RoleAdmin)
+	if err != nil {
 		return nil, err
 	}
-	return s.getOwnRelease(ctx), nil
+	if caller.Role == principal.RoleCore {
+		return s.getOwnRelease(ctx), nil
+	}
+	s.releases.mutex.Lock()
+	defer s.releases.mutex.Unlock()
+	return &pb.SiteRelease{UpgradeBlockers: s.releases.blockers}, nil
 }
 
 // getOwnRelease probes this site's gateways and stores again while an activation is pending, so that

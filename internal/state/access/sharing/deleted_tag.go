@@ -2,6 +2,7 @@ package sharing
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
@@ -10,7 +11,11 @@ import (
 	"github.com/fedstore/fedstore/internal/base/version"
 )
 
-// A citation outlives its tag. So from version.V4 on, the name of a deleted tag returns only with its manifest hash.
+// A citation outlives its tag. So from version.V4 on, the name of a deleted tag returns only with its manifest hash. If the tag
+// had a link hash, that follows the manifest hash in the stored value, and must be the same too.
+
+// hashSize is that of either hash in bytes.
+const hashSize = 32
 
 func makeDeletedTagKey(projectID uint64, name string) []byte {
 	return append(makeKey(tableDeletedTag, projectID), name...)
@@ -20,7 +25,7 @@ func (m *mutation) reserveTagName(project *pb.Project, deleted *pb.Tag) error {
 	if m.entry.Version < version.V4 {
 		return nil
 	}
-	return m.tx.Set(makeDeletedTagKey(project.Id, deleted.Name), deleted.ManifestHash)
+	return m.tx.Set(makeDeletedTagKey(project.Id, deleted.Name), slices.Concat(deleted.ManifestHash, deleted.LinkHash))
 }
 
 // checkTagName returns errcode.Conflict if a deleted tag had the name of the new tag, and may have had other files.
@@ -32,14 +37,22 @@ func (m *mutation) checkTagName(project *pb.Project, tag *pb.Tag) error {
 		return err
 	}
 	deletedHash, isReserved, err := m.tx.Get(makeDeletedTagKey(project.Id, tag.Name))
+	var deletedLinkHash []byte
+	if len(deletedHash) == 2*hashSize {
+		deletedHash, deletedLinkHash = deletedHash[:hashSize], deletedHash[hashSize:]
+	}
 	if isReserved && !bytes.Equal(deletedHash, tag.ManifestHash) {
 		return errcode.New(errcode.Conflict, "the deleted tag %q of project %q had manifest hash %x, the current version "+
 			"has %x, and a tag never moves: choose another name", tag.Name, project.Name, deletedHash, tag.ManifestHash)
 	}
-	if isReserved || err != nil {
+	if deletedLinkHash != nil && !bytes.Equal(deletedLinkHash, tag.LinkHash) {
+		return errcode.New(errcode.Conflict, "the deleted tag %q of project %q had other symbolic links than the current version, "+
+			"and a tag never moves: choose another name", tag.Name, project.Name)
+	}
+	if isReserved && (deletedLinkHash != nil || len(tag.LinkHash) == 0) || err != nil {
 		return err
 	}
-	// An earlier federation version kept no hash, so only unchanged items prove that it is the same.
+	// An earlier federation version kept no hash, or none of the links, so only unchanged items prove that it is the same.
 	var taggedVersion uint64
 	err = kv.ScanPrefix(m.tx, makeKey(tableHistory, project.Id), func(key, value []byte) error {
 		record := &pb.AuditRecord{}

@@ -42,3 +42,20 @@ func TestTagThatVersion3DeletedReturnsOnlyWithUnchangedItems(t *testing.T) {
 	f.requireCode(errcode.OK, owner, "study", newStage(2, f.collection.Id))
 	f.requireTagCode(errcode.Conflict, "v2", "second")
 }
+
+func TestTagWithoutLinkHashReturnsOnlyWithUnchangedItems(t *testing.T) {
+	f := newFixture(t)
+	f.entry.Version = version.V4
+	for _, name := range []string{"v1", "v2"} {
+		f.requireTagCode(errcode.OK, name, "first")
+		f.deleteTag(name)
+	}
+	f.entry.Version = version.V5
+	requireCode := func(expected errcode.Code, name string) {
+		tag := &pb.Tag{Name: name, ItemVersion: f.project.ItemVersion, ManifestHash: []byte("first"), LinkHash: []byte("links")}
+		f.requireCode(expected, owner, "study", &pb.SharingCommand{Command: &pb.SharingCommand_AcceptHold{AcceptHold: &pb.HeldVersion{Tag: tag}}})
+	}
+	requireCode(errcode.OK, "v1")
+	f.requireCode(errcode.OK, owner, "study", newStage(2, f.collection.Id))
+	requireCode(errcode.Conflict, "v2")
+}

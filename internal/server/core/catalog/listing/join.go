@@ -192,7 +192,9 @@ func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err erro
 		return nil, err
 	}
 	if view.IsParent(file) {
-		entries, file, currentHash = append(entries, &pb.Entry{File: file}), nil, nil
+		// A fetch keeps the attributes of an archived directory for its own repetition.
+		parent := &pb.Entry{File: file, IsArchiveOnly: j.query.includeExtents && j.items == nil && j.isArchiveOnly}
+		entries, file, currentHash = append(entries, parent), nil, nil
 		if j.items != nil || !j.query.IncludeVersions {
 			return entries, nil
 		}

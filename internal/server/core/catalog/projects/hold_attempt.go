@@ -12,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/format/checksums"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/listing"
@@ -162,16 +163,17 @@ func inspectVersion(
 	ctx context.Context, core *view.Core, resolved *view.Resolution, message *pb.HoldProjectRequest, send func(*pb.HoldProjectProgress) error,
 ) (*pb.Tag, error) {
 	manifest, unprotectedCount, withheldCount := checksums.NewWriter(io.Discard), 0, 0
+	links := checksums.NewWriter(io.Discard)
+	writersByType := map[pb.EntryType]*checksums.Writer{pb.EntryType_ENTRY_TYPE_FILE: manifest, pb.EntryType_ENTRY_TYPE_SYMLINK: links}
 	err := scanVersion(ctx, core, resolved, func(entries []*pb.Entry) error {
 		progress := &pb.HoldProjectProgress{}
 		for _, entry := range entries {
-			isRegular := entry.File.Type == pb.EntryType_ENTRY_TYPE_FILE
-			if isRegular {
-				if err := manifest.AddFile(string(entry.Path), hex.EncodeToString(entry.File.Hash)); err != nil {
+			writer, hasContent := writersByType[entry.File.Type]
+			if hasContent {
+				if err := writer.AddFile(string(entry.Path), hex.EncodeToString(entry.File.Hash)); err != nil {
 					return err
 				}
 			}
-			hasContent := isRegular || entry.File.Type == pb.EntryType_ENTRY_TYPE_SYMLINK
 			if entry.IsWithheld {
 				withheldCount++
 				progress.Failures = append(progress.Failures, &pb.FileFailure{Path: entry.Path, Failure: entry.Failure})
@@ -192,6 +194,9 @@ func inspectVersion(
 	}
 	tag := &pb.Tag{Name: message.Tag, ItemVersion: resolved.Project.ItemVersion}
 	tag.FileCount, tag.ManifestHash = manifest.GetSummary()
+	if core.Replica.GetVersion(raftgroup.Access) >= version.V5 {
+		_, tag.LinkHash = links.GetSummary()
+	}
 	return tag, err
 }
 
