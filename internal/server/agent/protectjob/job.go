@@ -178,7 +178,7 @@ func (j *protectJob) saveTarget(ctx context.Context, target *protectTarget) erro
 			return err
 		}
 	}
-	policy, err := j.service.regions.BeginPolicy(ctx, j.request, &target.Target, j.attempt.IsScheduled)
+	policy, err := j.service.regions.BeginPolicy(ctx, j.request, &target.Target, j.attempt.IsScheduled, j.attempt.Limiter)
 	if err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ type LinkRegions struct {
 func newPendingLinkRegions(p *Policy) *LinkRegions {
 	return &LinkRegions{regionByTarget: map[string]string{}, policy: &Policy{
 		service: p.service, core: p.core, collection: p.collection, rules: p.getRules(), refusals: p.refusals,
-		bounds: p.bounds, loadRules: p.loadRules,
+		bounds: p.bounds, loadRules: p.loadRules, limiter: p.limiter,
 	}}
 }
 
@@ -306,7 +306,7 @@ func (l *LinkRegions) newPolicy(requestedRegion string) *Policy {
 	p := l.policy
 	return &Policy{
 		service: p.service, core: p.core, collection: p.collection, requestedRegion: requestedRegion,
-		staysPending: p.requestedRegion == "", isScheduled: p.isScheduled,
+		staysPending: p.requestedRegion == "", isScheduled: p.isScheduled, limiter: p.limiter,
 	}
 }
 

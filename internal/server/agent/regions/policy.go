@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/once"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -75,6 +77,8 @@ type Policy struct {
 	staysPending bool
 	// isScheduled is set for a run of a schedule, whose request outlasts a refusal.
 	isScheduled bool
+	// limiter, if set, paces the fragments that a narrowing sends.
+	limiter *rate.Limiter
 	// ReportPosition, if set, receives a position that includes the rules and moves of a confirmed narrowing.
 	ReportPosition func(*pb.Position)
 	// loadRules sets rules, once.
@@ -92,10 +96,10 @@ type Policy struct {
 // BeginPolicy precedes the scan and the uploads for target. Without a
 // requested region it returns at once. ctx must last until ConfirmRegions has returned.
 func (s *Service) BeginPolicy(
-	ctx context.Context, request *pb.ProtectRequest, target *Target, isScheduled bool,
+	ctx context.Context, request *pb.ProtectRequest, target *Target, isScheduled bool, limiter *rate.Limiter,
 ) (*Policy, error) {
 	p := s.NewPolicy(request, target)
-	p.isScheduled = isScheduled && request.Region != ""
+	p.isScheduled, p.limiter = isScheduled && request.Region != "", limiter
 	err := p.beginNarrowing(ctx)
 	if request.Region != "" && (err == nil || isScheduled && errcode.Get(err) == errcode.Placement) {
 		err = cmp.Or(err, p.RecordRuleInodes(ctx))
@@ -347,6 +351,7 @@ func (p *Policy) waitForStep(ctx context.Context, request *pb.NarrowRegionReques
 			deletions.LastProgress = time.Now()
 		case response.NeedsCompaction:
 			job := p.service.compactor.NewCompaction(p.collection, &pb.PlanCompactionRequest{Narrowing: request})
+			job.Limiter = p.limiter
 			job.ReportSwitch = func(*pb.CompactProgress) { deletions.LastProgress = time.Now() }
 			err = protect.Compact(ctx, job)
 			// The uploads that follow may replace what cannot be moved. errcode.Corrupt stands for a lost stripe.
