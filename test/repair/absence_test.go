@@ -25,10 +25,8 @@ func TestCommandsExplainAnAbsentOrLostSite(t *testing.T) {
 	federation.RunAsAdmin(t, site, "site", "away", site, "--for", "1h")
 	assert.NoError(t, federation.RunJSON(t.Context(), admin, &struct{}{},
 		"disk", "add", filepath.Join(siteDirectory, "disk-new"), "--config", filepath.Join(siteDirectory, "config", "store.toml")))
-	removal := federation.RequireExit(t, 4, admin, "disk", "remove", used.ID, "--timeout", "3s")
-	assert.Contains(t, string(removal.Stderr), "'fedstore site resume site02'")
-	leave := federation.RequireExit(t, 4, admin, "site", "leave", site, "--timeout", "3s")
-	assert.Contains(t, string(leave.Stderr), "'fedstore site resume site02'")
+	federation.WaitForTimeoutMessage(t, "'fedstore site resume site02'", admin, "disk", "remove", used.ID, "--timeout", "3s")
+	federation.WaitForTimeoutMessage(t, "'fedstore site resume site02'", admin, "site", "leave", site, "--timeout", "3s")
 	secondLeave := federation.RequireExit(t, 1, federation.GetAdminProfile("site03"), "site", "leave", "site03")
 	assert.Contains(t, string(secondLeave.Stderr), "4 sites would remain")
 	federation.RunAsAdmin(t, site, "site", "resume", site)

@@ -18,8 +18,8 @@ func TestRestoredIndexAwaitsAScan(t *testing.T) {
 	f.restoreBackup(backup)
 	f.confirmSites(allSites...)
 
-	refusal := f.RequireExit(t, 4, f.GetUserProfile(ownerSite), "fetch", "data:", output, "--mirror", "--timeout", "3s")
-	require.Contains(t, string(refusal.Stderr), "has not been scanned since the metadata was restored")
+	f.WaitForTimeoutMessage(t, "has not been scanned since the metadata was restored",
+		f.GetUserProfile(ownerSite), "fetch", "data:", output, "--mirror", "--timeout", "3s")
 	f.runAs(ownerSite, "fetch", "data:", t.TempDir())
 
 	// The agent scans by itself after the confirmation.

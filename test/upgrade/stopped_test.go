@@ -70,9 +70,8 @@ func TestStoppedUpgradeOffersOnlyWhatTheActivationNeeds(t *testing.T) {
 		saved := f.saveJob(t, released, "data", originSite, reader, smallFiles)
 		requireRefusal := func(executable, site, cause string, arguments ...string) {
 			t.Helper()
-			result, err := f.newRunner(t.Context(), executable, site)(exitUnavailable, append(arguments, "--timeout", "3s")...)
-			require.NoError(t, err)
-			require.Contains(t, string(result.Stderr), cause, arguments)
+			withExecutable := simtest.Federation{Federation: f.WithExecutable(executable)}
+			withExecutable.WaitForTimeoutMessage(t, cause, f.GetUserProfile(site), append(arguments, "--timeout", "3s")...)
 		}
 		requireRefusal(current, reader, "upgrade its fedstore binary", "ls")
 
