@@ -81,13 +81,19 @@ func (i *itemChange) sendRequest(ctx context.Context, call projectCall, paths []
 	if err != nil {
 		return err
 	}
+	var reviewedPaths []*pb.ReviewedPath
+	for _, path := range paths {
+		if digest, isReviewed := i.options.ReviewedDigests[Target{Name: path.Collection, Path: string(path.Path)}]; isReviewed {
+			reviewedPaths = append(reviewedPaths, &pb.ReviewedPath{Collection: path.Collection, Path: path.Path, Digest: digest})
+		}
+	}
 	i.mayHaveCommitted.Store(false)
 	reply, err := i.client.callProject(ctx, call, &pb.ProjectRequest{
 		Project: i.project, Paths: paths, AtNs: toNanos(i.options.At), SnapshotId: toSnapshotID(i.options.SnapshotID),
 		Mirroring: &pb.MirroringOptions{
 			DryRun: i.isDryRun || i.options.ConfirmWithheld, SkipsScan: i.options.SkipScan, LinkPolicy: linkPolicy, CallerRoots: callerRoots,
 			RequiresAllCollections: i.requiresAllCollections, ConfirmsWithheld: i.options.ConfirmWithheld,
-			ReviewTimeNs: toNanos(i.options.ReviewTime), ExpectedChangeDigest: i.options.ExpectedDigest,
+			ReviewTimeNs: toNanos(i.options.ReviewTime), ExpectedChangeDigest: i.options.ExpectedDigest, ReviewedPaths: reviewedPaths,
 		},
 	})
 	for _, failure := range reply.GetFailures() {

@@ -53,6 +53,8 @@ type ItemOptions struct {
 	ReadVersion uint64
 	// ReviewTime, if set, is when the user listed the files. The change fails if it would pin a file that was written since.
 	ReviewTime time.Time
+	// ReviewedDigests has the Totals.Digest of targets when the user listed them. AddItems fails if one has changed.
+	ReviewedDigests map[Target]uint64
 	// ExpectedDigest, if set, is the ItemResult.Digest of a dry run. The change fails if it would differ from that.
 	ExpectedDigest *uint64
 	// ReportFailure, if set, is called for each path that selects no file, or that cannot be changed.

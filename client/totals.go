@@ -17,6 +17,8 @@ type Totals struct {
 	ArchivedFileCount, ArchivedBytes uint64
 	// LostFileCount counts the files whose copies are lost.
 	LostFileCount uint64
+	// Digest changes with the paths and contents of the files. It is nil if the release of the core lacks it.
+	Digest *uint64
 	// The other fields need TotalsOptions.StoredBytes, and are set for the owner of a collection, unless it selects a snapshot.
 	// HistoryBytes is the size of all other versions that have a copy.
 	HistoryBytes uint64
@@ -84,6 +86,7 @@ func (c *Client) readTotals(ctx context.Context, request *pb.TotalsRequest) (res
 				FileCount: totals.FileCount, TotalBytes: totals.TotalBytes, DurableFileCount: totals.DurableFileCount,
 				DurableBytes: totals.DurableBytes, ArchivedFileCount: totals.ArchivedFileCount, ArchivedBytes: totals.ArchivedBytes,
 				HistoryBytes: totals.HistoryBytes, StoredBytes: totals.StoredBytes, LostFileCount: totals.LostFileCount,
+				Digest: totals.Digest,
 			})
 		}
 		staleness = time.Duration(page.StalenessNs)

@@ -127,11 +127,38 @@ func TestSaveFormDropsAProjectThatCannotBeUpdated(t *testing.T) {
 
 func TestSelectionFormRefusesAFileThatArrivesWithAnOldMtime(t *testing.T) {
 	runStaleFormTest(t, func(f *staleFormFixture) {
-		f.writeFile("moved")
-		selection := f.getForm("/browse/data", "Share selected…").submitFields(http.StatusOK, "item", "raw")
-		require.NoError(f.t, os.Rename(filepath.Join(f.root, "moved"), filepath.Join(f.root, "raw/moved")))
-		selection.getForm("Add files").submitFields(http.StatusOK, "project", selection.getOption("study"))
-		require.Contains(f.t, f.runCommand("ls", "-r", "study:"), "raw/moved")
+		listHashes := func() []struct{ Path, Hash string } {
+			return simtest.DecodeLines[struct{ Path, Hash string }](f.t, f.RunAsUser(f.t, ownerSite, "ls", "-r", "--json", "study:"))
+		}
+		for i, test := range []struct{ page, item, newPath string }{
+			{"/browse/data", "raw", "raw/moved"},
+			{"/browse/data", "", "moved"},
+			{"/browse/data?path=raw", "raw", "raw/later"},
+			{"/browse/data?path=raw&sort=size", "raw/a", "raw/a"},
+		} {
+			outsidePath, content := filepath.Join(f.PublishRoot, "outside"), []byte{byte(2 + i)}
+			require.NoError(f.t, os.WriteFile(outsidePath, content, 0o600))
+			files := f.getForm(test.page, "Share selected…")
+			require.NoError(f.t, os.Rename(outsidePath, filepath.Join(f.root, test.newPath)))
+			addFiles := func(files consoleForm, expectedStatus int) consolePage {
+				selection := files.submitFields(http.StatusOK, "item", test.item)
+				return selection.getForm("Add files").submitFields(expectedStatus, "project", selection.getOption("study"))
+			}
+			before := listHashes()
+			require.Contains(f.t, addFiles(files, http.StatusConflict).getText("error"), "list them again")
+			require.Equal(f.t, before, listHashes())
+
+			addFiles(f.getForm(test.page, "Share selected…"), http.StatusOK)
+			require.Equal(f.t, string(content), f.runCommand("cat", "study:data/"+test.newPath))
+		}
 	})
-	t.Skip("expected failure: the form shares a file that was moved into its directory after the listing")
+}
+
+func TestSelectionFormIgnoresChangesOutsideTheSelection(t *testing.T) {
+	runStaleFormTest(t, func(f *staleFormFixture) {
+		selection := f.getForm("/browse/data", "Share selected…").submitFields(http.StatusOK, "item", "raw")
+		f.writeFile("raw.txt")
+		f.runCommand("publish", f.root, "--name", "data")
+		selection.getForm("Add files").submitFields(http.StatusOK, "project", selection.getOption("study"))
+	})
 }

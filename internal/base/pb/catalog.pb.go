@@ -1820,6 +1820,8 @@ type Totals struct {
 	StoredBytes *uint64 `protobuf:"varint,8,opt,name=stored_bytes,json=storedBytes,proto3,oneof" json:"stored_bytes,omitempty"`
 	// The files whose copies are lost.
 	LostFileCount uint64 `protobuf:"varint,560,opt,name=lost_file_count,json=lostFileCount,proto3" json:"lost_file_count,omitempty"`
+	// The sum of content.DigestEntry over the files. A core of release 359f116d omits it.
+	Digest        *uint64 `protobuf:"fixed64,561,opt,name=digest,proto3,oneof" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1913,6 +1915,13 @@ func (x *Totals) GetStoredBytes() uint64 {
 func (x *Totals) GetLostFileCount() uint64 {
 	if x != nil {
 		return x.LostFileCount
+	}
+	return 0
+}
+
+func (x *Totals) GetDigest() uint64 {
+	if x != nil && x.Digest != nil {
+		return *x.Digest
 	}
 	return 0
 }
@@ -2754,7 +2763,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"snapshotId\x88\x01\x01\x125\n" +
 	"\aversion\x18\x06 \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\x122\n" +
 	"\x15includes_stored_bytes\x18\a \x01(\bR\x13includesStoredBytesB\x0e\n" +
-	"\f_snapshot_id\"\xf9\x02\n" +
+	"\f_snapshot_id\"\xa2\x03\n" +
 	"\x06Totals\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1f\n" +
@@ -2766,8 +2775,10 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x0earchived_bytes\x18\x06 \x01(\x04R\rarchivedBytes\x12#\n" +
 	"\rhistory_bytes\x18\a \x01(\x04R\fhistoryBytes\x12&\n" +
 	"\fstored_bytes\x18\b \x01(\x04H\x00R\vstoredBytes\x88\x01\x01\x12'\n" +
-	"\x0flost_file_count\x18\xb0\x04 \x01(\x04R\rlostFileCountB\x0f\n" +
-	"\r_stored_bytes\"\x93\x01\n" +
+	"\x0flost_file_count\x18\xb0\x04 \x01(\x04R\rlostFileCount\x12\x1c\n" +
+	"\x06digest\x18\xb1\x04 \x01(\x06H\x01R\x06digest\x88\x01\x01B\x0f\n" +
+	"\r_stored_bytesB\t\n" +
+	"\a_digest\"\x93\x01\n" +
 	"\n" +
 	"TotalsPage\x12+\n" +
 	"\x06totals\x18\x01 \x03(\v2\x13.fedstore.v1.TotalsR\x06totals\x12!\n" +

@@ -549,8 +549,10 @@ type MirroringOptions struct {
 	ReviewTimeNs int64 `protobuf:"varint,520,opt,name=review_time_ns,json=reviewTimeNs,proto3" json:"review_time_ns,omitempty"`
 	// If set, the change fails unless it has this ProjectResponse.change_digest.
 	ExpectedChangeDigest *uint64 `protobuf:"fixed64,521,opt,name=expected_change_digest,json=expectedChangeDigest,proto3,oneof" json:"expected_change_digest,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// An addition of current files fails unless each of these paths has its digest.
+	ReviewedPaths []*ReviewedPath `protobuf:"bytes,522,rep,name=reviewed_paths,json=reviewedPaths,proto3" json:"reviewed_paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MirroringOptions) Reset() {
@@ -646,6 +648,74 @@ func (x *MirroringOptions) GetExpectedChangeDigest() uint64 {
 	return 0
 }
 
+func (x *MirroringOptions) GetReviewedPaths() []*ReviewedPath {
+	if x != nil {
+		return x.ReviewedPaths
+	}
+	return nil
+}
+
+type ReviewedPath struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	Path       []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	// As in Totals.
+	Digest        uint64 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReviewedPath) Reset() {
+	*x = ReviewedPath{}
+	mi := &file_fedstore_v1_mirroring_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReviewedPath) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReviewedPath) ProtoMessage() {}
+
+func (x *ReviewedPath) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_mirroring_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReviewedPath.ProtoReflect.Descriptor instead.
+func (*ReviewedPath) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_mirroring_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReviewedPath) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *ReviewedPath) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *ReviewedPath) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 var File_fedstore_v1_mirroring_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_mirroring_proto_rawDesc = "" +
@@ -676,7 +746,7 @@ const file_fedstore_v1_mirroring_proto_rawDesc = "" +
 	"\x06counts\x18\x03 \x01(\v2\x17.fedstore.v1.ItemCountsR\x06counts\x12\x1b\n" +
 	"\tis_update\x18\x04 \x01(\bR\bisUpdate\x12%\n" +
 	"\vlink_events\x18\x05 \x01(\fB\x04\x88\xb5\x18\x03R\n" +
-	"linkEvents\"\xd8\x04\n" +
+	"linkEvents\"\x9b\x05\n" +
 	"\x10MirroringOptions\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12\x1d\n" +
 	"\n" +
@@ -688,11 +758,18 @@ const file_fedstore_v1_mirroring_proto_rawDesc = "" +
 	"\x18requires_all_collections\x18\xf0\x01 \x01(\bR\x16requiresAllCollections\x12,\n" +
 	"\x11confirms_withheld\x18\xc8\x01 \x01(\bR\x10confirmsWithheld\x12%\n" +
 	"\x0ereview_time_ns\x18\x88\x04 \x01(\x03R\freviewTimeNs\x12:\n" +
-	"\x16expected_change_digest\x18\x89\x04 \x01(\x06H\x00R\x14expectedChangeDigest\x88\x01\x01\x1a^\n" +
+	"\x16expected_change_digest\x18\x89\x04 \x01(\x06H\x00R\x14expectedChangeDigest\x88\x01\x01\x12A\n" +
+	"\x0ereviewed_paths\x18\x8a\x04 \x03(\v2\x19.fedstore.v1.ReviewedPathR\rreviewedPaths\x1a^\n" +
 	"\x10CallerRootsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x124\n" +
 	"\x05value\x18\x02 \x01(\v2\x1e.fedstore.v1.DirectoryIdentityR\x05value:\x028\x01B\x19\n" +
-	"\x17_expected_change_digest*\xb5\x01\n" +
+	"\x17_expected_change_digest\"Z\n" +
+	"\fReviewedPath\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\tR\n" +
+	"collection\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest*\xb5\x01\n" +
 	"\fPathRuleKind\x12\x18\n" +
 	"\x14PATH_RULE_KIND_NAMED\x10\x00\x12\x1b\n" +
 	"\x17PATH_RULE_KIND_MIRRORED\x10\x01\x12\x18\n" +
@@ -726,7 +803,7 @@ func file_fedstore_v1_mirroring_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_mirroring_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_fedstore_v1_mirroring_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_fedstore_v1_mirroring_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_fedstore_v1_mirroring_proto_goTypes = []any{
 	(PathRuleKind)(0),         // 0: fedstore.v1.PathRuleKind
 	(LinkEventKind)(0),        // 1: fedstore.v1.LinkEventKind
@@ -737,8 +814,9 @@ var file_fedstore_v1_mirroring_proto_goTypes = []any{
 	(*ItemCounts)(nil),        // 6: fedstore.v1.ItemCounts
 	(*StageMirroring)(nil),    // 7: fedstore.v1.StageMirroring
 	(*MirroringOptions)(nil),  // 8: fedstore.v1.MirroringOptions
-	nil,                       // 9: fedstore.v1.MirroringOptions.CallerRootsEntry
-	(*DirectoryIdentity)(nil), // 10: fedstore.v1.DirectoryIdentity
+	(*ReviewedPath)(nil),      // 9: fedstore.v1.ReviewedPath
+	nil,                       // 10: fedstore.v1.MirroringOptions.CallerRootsEntry
+	(*DirectoryIdentity)(nil), // 11: fedstore.v1.DirectoryIdentity
 }
 var file_fedstore_v1_mirroring_proto_depIdxs = []int32{
 	0,  // 0: fedstore.v1.PathRule.kind:type_name -> fedstore.v1.PathRuleKind
@@ -747,13 +825,14 @@ var file_fedstore_v1_mirroring_proto_depIdxs = []int32{
 	3,  // 3: fedstore.v1.StageMirroring.rules:type_name -> fedstore.v1.PathRule
 	6,  // 4: fedstore.v1.StageMirroring.counts:type_name -> fedstore.v1.ItemCounts
 	2,  // 5: fedstore.v1.MirroringOptions.link_policy:type_name -> fedstore.v1.LinkPolicy
-	9,  // 6: fedstore.v1.MirroringOptions.caller_roots:type_name -> fedstore.v1.MirroringOptions.CallerRootsEntry
-	10, // 7: fedstore.v1.MirroringOptions.CallerRootsEntry.value:type_name -> fedstore.v1.DirectoryIdentity
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	10, // 6: fedstore.v1.MirroringOptions.caller_roots:type_name -> fedstore.v1.MirroringOptions.CallerRootsEntry
+	9,  // 7: fedstore.v1.MirroringOptions.reviewed_paths:type_name -> fedstore.v1.ReviewedPath
+	11, // 8: fedstore.v1.MirroringOptions.CallerRootsEntry.value:type_name -> fedstore.v1.DirectoryIdentity
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_mirroring_proto_init() }
@@ -770,7 +849,7 @@ func file_fedstore_v1_mirroring_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_mirroring_proto_rawDesc), len(file_fedstore_v1_mirroring_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,6 +7,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/copystate"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/server/core/archived"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/index"
@@ -18,6 +19,7 @@ type Counts struct {
 	DurableFileCount, DurableBytes   uint64
 	ArchivedFileCount, ArchivedBytes uint64
 	HistoryBytes, LostFileCount      uint64
+	Digest                           uint64
 }
 
 // Add adds other to c.
@@ -26,6 +28,7 @@ func (c *Counts) Add(other Counts) {
 	c.DurableFileCount, c.DurableBytes = c.DurableFileCount+other.DurableFileCount, c.DurableBytes+other.DurableBytes
 	c.ArchivedFileCount, c.ArchivedBytes = c.ArchivedFileCount+other.ArchivedFileCount, c.ArchivedBytes+other.ArchivedBytes
 	c.HistoryBytes, c.LostFileCount = c.HistoryBytes+other.HistoryBytes, c.LostFileCount+other.LostFileCount
+	c.Digest += other.Digest
 }
 
 // rangeCount is the result of countRange.
@@ -185,6 +188,7 @@ func (r *rangeReader) countVersion(count *rangeCount, path []byte) (err error) {
 		return r.countCopies(count, nil)
 	}
 	count.FileCount, count.TotalBytes = count.FileCount+1, count.TotalBytes+file.Size
+	count.Digest += content.DigestEntry(file.Path, file.Hash)
 	return r.countCopies(count, file)
 }
 

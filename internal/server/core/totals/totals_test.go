@@ -21,6 +21,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/consensus/consensustest"
+	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/server/core/archived"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/index"
@@ -113,7 +114,14 @@ func (f *fixture) addFiles(fileCount int) {
 	f.commitWrites(raftgroup.Durability, copies...)
 }
 
+// countPath is countWithDigest without the digest.
 func (f *fixture) countPath(cache *Cache, path string) Counts {
+	counts := f.countWithDigest(cache, path)
+	counts.Digest = 0
+	return counts
+}
+
+func (f *fixture) countWithDigest(cache *Cache, path string) Counts {
 	counts, err := cache.CountPaths(f.t.Context(), f.replica, f.source, [][]byte{[]byte(path)}, func() error { return nil })
 	require.NoError(f.t, err)
 	return counts[0]
@@ -156,9 +164,16 @@ func TestDividedRangesCoverEachPathOnce(t *testing.T) {
 	require.Equal(t, expected, f.countPath(f.cache, ""))
 	require.Zero(t, f.openCount.Load(), "every chunk has a count")
 
+	expected.Digest = content.DigestEntry([]byte("\xff\xff"), getHash(7))
+	for i := range fileCount {
+		if i < chunkReadCount || i >= chunkReadCount+deletedCount {
+			expected.Digest += content.DigestEntry([]byte(getPath(i)), getHash(1))
+		}
+	}
 	paths, expectedCounts, passCount := [][]byte{nil}, []Counts{expected}, 1
 	for i := range pathCount {
-		paths, expectedCounts = append(paths, []byte(getPath(i))), append(expectedCounts, Counts{1, 1, 1, 1, 0, 0, 0, 0})
+		path := []byte(getPath(i))
+		paths, expectedCounts = append(paths, path), append(expectedCounts, Counts{1, 1, 1, 1, 0, 0, 0, 0, content.DigestEntry(path, getHash(1))})
 	}
 	actualCounts, err := (*Cache)(nil).CountPaths(t.Context(), f.replica, f.source, paths, func() error { passCount++; return nil })
 	require.NoError(t, err)
@@ -217,7 +232,7 @@ func TestCachedTotalsEqualAFullCountUnderConcurrentQueries(t *testing.T) {
 			f.commitWrites(raftgroup.GetIndexID(0), newEntryWrite(path, size-1))
 		}
 		for _, path := range []string{"", choosePath(random)} {
-			require.Equal(t, f.countPath(nil, path), f.countPath(f.cache, path), "step %d, path %q", step, path)
+			require.Equal(t, f.countWithDigest(nil, path), f.countWithDigest(f.cache, path), "step %d, path %q", step, path)
 		}
 	}
 }

@@ -18,6 +18,8 @@ type selection struct {
 	Targets []client.Target
 	// ListingNanos is when the page with the files was shown.
 	ListingNanos int64
+	// ShownDigests is the field "shown".
+	ShownDigests string
 }
 
 // parseSelection decodes the fields "item", which are percent-encoded like the field "at".
@@ -25,7 +27,7 @@ func parseSelection(e *exchange) (selected selection, err error) {
 	if selected.location, err = parseLocation(e.request); err != nil {
 		return selected, err
 	}
-	selected.ListingNanos = time.Now().UnixNano()
+	selected.ListingNanos, selected.ShownDigests = time.Now().UnixNano(), e.getField("shown")
 	if text := e.getField("listed"); text != "" {
 		if selected.ListingNanos, err = strconv.ParseInt(text, 10, 64); err != nil {
 			return selected, errcode.New(errcode.Invalid, "listed is %.40q, expected the time of the form's page", text)
@@ -99,10 +101,14 @@ func addSelection(ctx context.Context, e *exchange, add func([]client.Target, cl
 	if err != nil {
 		return err
 	}
+	digests, err := selected.findShownDigests()
+	if err != nil {
+		return err
+	}
 	var failures failureList
 	return failures.wrapError(add(selected.Targets, client.ItemOptions{
 		SnapshotID: selected.SnapshotID, Links: client.LinkPolicy(e.getField("links")), ReportFailure: failures.addFailure,
-		ReviewTime: time.Unix(0, selected.ListingNanos),
+		ReviewTime: time.Unix(0, selected.ListingNanos), ReviewedDigests: digests,
 	}))
 }
 

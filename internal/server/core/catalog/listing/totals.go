@@ -60,7 +60,7 @@ func sendTotals(ctx context.Context, r *view.Request, message *pb.TotalsRequest,
 		page.Totals = append(page.Totals, &pb.Totals{
 			FileCount: counts.FileCount, TotalBytes: counts.TotalBytes, DurableFileCount: counts.DurableFileCount,
 			DurableBytes: counts.DurableBytes, ArchivedFileCount: counts.ArchivedFileCount, ArchivedBytes: counts.ArchivedBytes,
-			LostFileCount: counts.LostFileCount,
+			LostFileCount: counts.LostFileCount, Digest: new(counts.Digest),
 		})
 	}
 	if message.IncludesStoredBytes && resolved.Collection.GetOwner() == resolved.User && !query.SelectsSnapshot() {

@@ -86,6 +86,9 @@ func (c *itemChange) stageAdditions(ctx context.Context, collections map[string]
 			source.recordNamedPath(selected.path)
 		}
 	}
+	if err := c.checkReviewedPaths(); err != nil {
+		return err
+	}
 	_, c.failures = summarizeSelectors(selectors, "%q has no published file and no durable copy, or is excluded")
 	if len(c.selectors) == 0 {
 		return errcode.FromFailure(c.failures[0].Failure)
