@@ -183,8 +183,11 @@ func (w *world) checkGuests(s state, names []string, expectsAccess bool) {
 		if len(names) > 0 && !slices.Contains(names, guest.name) {
 			continue
 		}
-		// A transfer ends the owner's default, unless it or the new owner's role precedes version 5, which the model does not record.
-		managerTrust := min(s.requireValue(newFact(kindOriginalOwner, guest.name), isSet), mayFailIf(s[newFact(kindTransferred, guest.name)] != ""))
+		// A transfer ends the owner's default, unless it or the new owner's role precedes version 5, or a restore has repeated it.
+		managerTrust := s.requireValue(newFact(kindOriginalOwner, guest.name), isSet)
+		if w.startsAtVersion3 || w.lastRestoreID != "" {
+			managerTrust = min(managerTrust, mayFailIf(s[newFact(kindTransferred, guest.name)] != ""))
+		}
 		switch max(s.requireValue(guest, isSet), s.requireCreator(guest), s.requireGuestPolicies(guest, managerTrust)) {
 		case mustFail:
 			w.requireThat(expectsAccess || w.getLandingStatus(link) != http.StatusOK, "%v has no access, but is served", guest)

@@ -147,7 +147,7 @@ func (w *world) checkPartialProtect(o *operation, versions []fileVersion) {
 		})
 		mayFail := strings.HasPrefix(version.content, linkPrefix) || w.getIndexedTree(w.state, collection)[version.path] != version.content ||
 			slices.Contains(w.listRestrictableLeaves(collection), version.path) || isWithin(version.path, otherRegionDirectory) || version.path == o.changedLeaf
-		w.requireThat(w.copies[version].Durable || isNamed && (mayFail || w.copies[version].Unstable), "%v is not saved, and these files have failed: %v", version, output.Failures)
+		w.requireThat(w.copies[version].Durable || isNamed && mayFail, "%v is not saved, and these files have failed: %v", version, output.Failures)
 	}
 }
 
