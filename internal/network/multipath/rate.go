@@ -120,11 +120,7 @@ func (c *rateController) setShare(share float64) {
 
 // getSparseInterval returns the time between two probes that keeps their cost low at the current rate.
 func (c *rateController) getSparseInterval() time.Duration {
-	rate := c.rate
-	if c.deliveredRate > 0 {
-		rate = min(rate, 3*c.deliveredRate)
-	}
-	return min(time.Duration(sizePerReport/max(rate, minRate)*float64(time.Second)), maxSparseInterval)
+	return min(time.Duration(sizePerReport/max(c.rate, minRate)*float64(time.Second)), maxSparseInterval)
 }
 
 func (c *rateController) getStepDuration() time.Duration {
