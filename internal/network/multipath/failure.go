@@ -26,6 +26,15 @@ func (s *session) failSubflow(failed *subflow, cause error) {
 		s.failSession(cause)
 		return
 	}
+	s.removeSubflow(failed)
+	if s.replaceSubflow != nil {
+		s.replaceSubflow(cause)
+	}
+	s.dispatchFrames()
+}
+
+// removeSubflow queues the unacknowledged frames of a data subflow again. It requires s.mutex.
+func (s *session) removeSubflow(failed *subflow) {
 	failed.isFailed = true
 	failed.framesAdded.Signal()
 	s.dataSubflows = slices.DeleteFunc(s.dataSubflows, func(other *subflow) bool { return other == failed })
@@ -40,8 +49,4 @@ func (s *session) failSubflow(failed *subflow, cause error) {
 		}
 	}
 	failed.unacknowledged = nil
-	if s.replaceSubflow != nil {
-		s.replaceSubflow(cause)
-	}
-	s.dispatchFrames()
 }

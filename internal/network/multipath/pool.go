@@ -53,8 +53,10 @@ type Route struct {
 type Pool struct {
 	link *link
 	// getCapacity bounds connectionCount, apart from the two connections that each session needs.
-	getCapacity     func() int
-	connectionCount atomic.Int64
+	getCapacity        func() int
+	connectionCount    atomic.Int64
+	lastShortage       atomic.Pointer[shortage]
+	isCheckingShortage atomic.Bool
 
 	mutex    sync.Mutex
 	sessions map[any]*clientSession
@@ -81,6 +83,9 @@ type clientSession struct {
 	// isLinkShared is that of the last stream's route, and requestedSize the sum of all streams' expected sizes.
 	isLinkShared  bool
 	requestedSize float64
+	// optionalContext is that of the dials of optional subflows.
+	optionalContext     context.Context
+	cancelOptionalDials context.CancelFunc
 }
 
 // OpenStream returns a stream on which about expectedSize bytes will move. It waits only if the route has no session.
@@ -112,6 +117,7 @@ func (p *Pool) addStream(route Route, expectedSize int64) (*clientSession, *Stre
 		link: p.link, idleTimeout: clientIdleTimeout, maxBufferedSize: math.MaxInt64, requestSubflows: current.addSubflows,
 		replaceSubflow: current.redialSubflow,
 	})
+	current.optionalContext, current.cancelOptionalDials = context.WithCancel(current.ctx)
 	p.sessions[route.Key] = current
 	context.AfterFunc(current.ctx, func() {
 		p.mutex.Lock()
@@ -193,9 +199,9 @@ func (c *clientSession) addSubflows(count int) {
 	if missingCount <= 0 || len(c.streams) == 0 || c.ctx.Err() != nil || time.Since(c.failureTime) < dialRetryDelay {
 		return
 	}
-	freeCount := c.pool.getCapacity() - int(c.pool.connectionCount.Load())
+	freeCount := c.pool.getFreeCount()
 	if freeCount < missingCount {
-		go c.pool.visitSessions((*session).closeIfIdle)
+		go c.pool.visitSessions((*clientSession).closeIfIdle)
 	}
 	c.startDials(max(min(missingCount, freeCount, maxSubflowIndex-c.connectedCount-c.pendingCount), 0))
 	if c.connectedCount > 0 {
@@ -214,19 +220,22 @@ func (c *clientSession) redialSubflow(cause error) {
 
 // startDials requires c.mutex.
 func (c *clientSession) startDials(count int) {
-	isOptional := c.plannedSubflowCount > 0
+	ctx, isOptional := c.ctx, c.plannedSubflowCount > 0
+	if isOptional {
+		ctx = c.optionalContext
+	}
 	c.pendingCount += count
 	c.plannedSubflowCount += count
 	c.pool.connectionCount.Add(int64(count))
 	for range count {
-		go c.dialSubflow(isOptional)
+		go c.dialSubflow(ctx, isOptional)
 	}
 }
 
 // dialSubflow serves one connection. The first that is established becomes the control subflow.
-func (c *clientSession) dialSubflow(isOptional bool) {
+func (c *clientSession) dialSubflow(ctx context.Context, isOptional bool) {
 	defer c.pool.connectionCount.Add(-1)
-	connection, err := c.route.Dial(c.ctx, isOptional)
+	connection, err := c.route.Dial(ctx, isOptional)
 	c.mutex.Lock()
 	c.pendingCount--
 	if err != nil {
@@ -250,12 +259,12 @@ func (c *clientSession) dialSubflow(isOptional bool) {
 }
 
 // visitSessions calls visit with the mutex of each session.
-func (p *Pool) visitSessions(visit func(*session)) {
+func (p *Pool) visitSessions(visit func(*clientSession)) {
 	p.mutex.Lock()
 	sessions := slices.Collect(maps.Values(p.sessions))
 	p.mutex.Unlock()
 	for _, current := range sessions {
-		current.withLock(func() { visit(current.session) })
+		current.withLock(func() { visit(current) })
 	}
 }
 
@@ -264,5 +273,5 @@ func (p *Pool) Close() {
 	p.mutex.Lock()
 	p.isClosed = true
 	p.mutex.Unlock()
-	p.visitSessions((*session).retireSession)
+	p.visitSessions((*clientSession).retireSession)
 }

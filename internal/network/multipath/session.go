@@ -63,7 +63,9 @@ type session struct {
 	streams      map[int64]*Stream
 	lastStreamID int64
 	bufferedSize int64
-	idleTimer    *time.Timer
+	// messageTime is when the last message arrived.
+	messageTime time.Time
+	idleTimer   *time.Timer
 	// isRetired ends the session with its last stream.
 	isRetired  bool
 	chunkCount int
@@ -240,7 +242,7 @@ func (s *session) readMessages(source *subflow, reader *bufio.Reader) error {
 			loss = readLoss()
 		}
 		s.withLock(func() {
-			source.unreportedLoss = max(source.unreportedLoss, loss)
+			source.unreportedLoss, s.messageTime = max(source.unreportedLoss, loss), time.Now()
 			err = s.handleMessage(source, next, payload)
 		})
 		if err != nil {

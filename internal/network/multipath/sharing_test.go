@@ -89,3 +89,36 @@ func TestSlowSessionSendsFewReports(t *testing.T) {
 		require.Less(t, writeCount.Load(), int64(2*duration/maxSparseInterval))
 	})
 }
+
+func TestPoolFreesConnectionsOnlyWhenAWorkingServerCannotBeDialed(t *testing.T) {
+	const maxOpenCount = 8
+	p := &path{declaredRate: 12e6, connectionRate: 100e3, capacity: 16, serve: serveContent}
+	p.run(t, func(t *testing.T) {
+		var isLimited atomic.Bool
+		dial := p.route.Dial
+		p.route.Dial = func(ctx context.Context, isOptional bool) (net.Conn, error) {
+			if isLimited.Load() && p.openCount.Load() >= maxOpenCount {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return dial(ctx, isOptional)
+		}
+		stream, expected := p.openStream(t), newContent()
+		defer stream.Close()
+		measureRate(t, stream, expected, 2*time.Second)
+		checkRepeatedly := func() {
+			for range 5 {
+				p.pool.CheckConnectionShortage()
+				require.Positive(t, measureRate(t, stream, expected, SlowDialDuration+time.Second))
+			}
+		}
+		fullCount := p.openCount.Load()
+		require.Greater(t, fullCount, int64(maxOpenCount))
+		checkRepeatedly()
+		require.GreaterOrEqual(t, p.openCount.Load(), fullCount)
+		isLimited.Store(true)
+		checkRepeatedly()
+		require.Less(t, p.openCount.Load(), int64(maxOpenCount))
+		require.Greater(t, p.openCount.Load(), int64(2))
+	})
+}

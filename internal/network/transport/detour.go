@@ -14,6 +14,7 @@ import (
 	"golang.org/x/net/http/httpproxy"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/network/multipath"
 )
 
 // Some networks of users and agents permit only port 443, or only a proxy. A dialer then takes a detour: through the
@@ -82,7 +83,7 @@ func (d *Dialer) listDetours(address string) (dialers []rawDialer) {
 				return nil, fmt.Errorf("HTTPS_PROXY has the scheme %q, expected http", proxyURL.Scheme)
 			}
 			withPort := &url.URL{User: proxyURL.User, Host: net.JoinHostPort(proxyURL.Hostname(), cmp.Or(proxyURL.Port(), "80"))}
-			return Proxy{Host: d.proxy.Host, url: withPort, logins: d.detours.logins}.Dial(ctx, address)
+			return d.dialThroughProxy(ctx, Proxy{Host: d.proxy.Host, url: withPort, logins: d.detours.logins}, address)
 		})
 	}
 	if d.credentials == nil || hasHTTPSPort(address) {
@@ -96,9 +97,22 @@ func (d *Dialer) listDetours(address string) (dialers []rawDialer) {
 	return dialers
 }
 
+// dialThroughProxy is proxy.Dial that makes the sessions free connections if they have filled the proxy.
+func (d *Dialer) dialThroughProxy(ctx context.Context, proxy Proxy, address string) (net.Conn, error) {
+	if proxy.isDirect(address) {
+		return proxy.Dial(ctx, address)
+	}
+	defer time.AfterFunc(multipath.SlowDialDuration, d.sessions.CheckConnectionShortage).Stop()
+	connection, err := proxy.Dial(ctx, address)
+	if err != nil && ctx.Err() == nil {
+		d.sessions.CheckConnectionShortage()
+	}
+	return connection, err
+}
+
 // dialAnyWay returns the first verified connection to target. The direct attempt uses the configured proxy, if any.
 func (d *Dialer) dialAnyWay(ctx context.Context, target Target, protocol string) (*secureConnection, error) {
-	dialDirectly := func(ctx context.Context) (net.Conn, error) { return d.proxy.Dial(ctx, target.Address) }
+	dialDirectly := func(ctx context.Context) (net.Conn, error) { return d.dialThroughProxy(ctx, d.proxy, target.Address) }
 	others := d.listDetours(target.Address)
 	if len(others) == 0 {
 		return d.dialSecurely(ctx, target, protocol, dialDirectly, &d.Traffic)

@@ -1,7 +1,9 @@
 package transport_test
 
 import (
+	"bufio"
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -50,6 +52,14 @@ func (s *virtualSites) startServer(subject principal.Principal, address string, 
 	server.SetForwarder(forwarder)
 	server.HandleBulk("GET /slow", func(http.ResponseWriter, *http.Request) error {
 		time.Sleep(100 * time.Millisecond)
+		return nil
+	})
+	server.HandleBulk("GET /minute", func(response http.ResponseWriter, _ *http.Request) error {
+		for range 600 {
+			_, _ = response.Write([]byte{0})
+			response.(http.Flusher).Flush()
+			time.Sleep(100 * time.Millisecond)
+		}
 		return nil
 	})
 	go func() { _ = server.Serve(s.t.Context(), listener) }()
@@ -166,5 +176,54 @@ func TestDirectRouteToOneSiteLeavesTheDetoursToOthers(t *testing.T) {
 		start := time.Now()
 		require.NoError(t, dialer.CheckAddress(t.Context(), blocked))
 		require.Less(t, time.Since(start), 100*time.Millisecond)
+	})
+}
+
+// serveProxy passes at most maxClientCount connections at once to the address of their CONNECT. Others wait.
+func (s *virtualSites) serveProxy(address string, maxClientCount int) {
+	machine, slots := s.network.NewHost("proxy", ""), make(chan struct{}, maxClientCount)
+	listener, err := machine.Listen(address)
+	require.NoError(s.t, err)
+	context.AfterFunc(s.t.Context(), machine.Close)
+	serveClient := func(client net.Conn) {
+		slots <- struct{}{}
+		defer func() { _, _ = <-slots, client.Close() }()
+		request, err := http.ReadRequest(bufio.NewReader(client))
+		if err != nil {
+			return
+		}
+		if server, err := machine.Dial(s.t.Context(), request.Host); err == nil {
+			_, _ = io.WriteString(client, "HTTP/1.1 200 OK\r\n\r\n")
+			go func() { _, _ = io.Copy(client, server) }()
+			_, _ = io.Copy(server, client)
+			_ = server.Close()
+		}
+	}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			go serveClient(client)
+		}
+	}()
+}
+
+func TestSessionThatFillsAProxyLeavesRoomForOtherRequests(t *testing.T) {
+	runVirtualSites(t, func(t *testing.T, sites *virtualSites) {
+		const maxClientCount = 16
+		sites.serveProxy("10.0.0.2:3128", maxClientCount)
+		proxy, err := transport.ParseProxy("http://10.0.0.2:3128", nil)
+		require.NoError(t, err)
+		proxy.Host = sites.newProxy(alice.Name).Host
+		dialer, target := transport.NewDialer(sites.NewCredentials(alice), sites.Trust, proxy), sites.startServer(storeNode, "10.0.0.1:7402", nil)
+		defer dialer.Close()
+		var download sync.WaitGroup
+		download.Go(func() {
+			body, err := readResponse(transport.WithTransferSize(t.Context(), 1<<30), dialer, target, http.MethodGet, "/minute", nil, 0)
+			assert.NoError(t, err)
+			assert.Len(t, body, 600)
+		})
+		time.Sleep(time.Second)
+		require.Greater(t, len(sites.listConnections()), maxClientCount)
+		require.NoError(t, sendSlowRequest(t.Context(), dialer, target))
+		download.Wait()
 	})
 }
