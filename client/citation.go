@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/xml"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -68,18 +67,10 @@ var texEscaper = strings.NewReplacer(`\`, `\textbackslash{}`, "{", `\textbracele
 // doiEscaper encodes what would end a verbatim field.
 var doiEscaper = strings.NewReplacer("{", "%7B", "}", "%7D", `\`, "%5C")
 
-// nameSeparator is what BibTeX splits a list of names at.
-var nameSeparator = regexp.MustCompile(`(?i)(^|\s)and(\s|$)`)
-
 func (c Citation) formatBibTeX() string {
 	var authors []string
 	for _, creator := range c.Creators {
-		author := texEscaper.Replace(creator)
-		// Only "Family, Given" is known to be a person. Braces keep any other name whole.
-		if strings.Count(author, ",") != 1 || nameSeparator.MatchString(author) {
-			author = "{" + author + "}"
-		}
-		authors = append(authors, author)
+		authors = append(authors, formatBibTeXName(creator))
 	}
 	var entry strings.Builder
 	fmt.Fprintf(&entry, "@misc{%s-%s,\n", c.Project, c.Tag.Name)
@@ -153,7 +144,8 @@ func (c Citation) formatDataCite() (string, error) {
 		Size: fmt.Sprintf("%d files", c.Tag.FileCount), Version: c.Tag.Name,
 	}
 	for _, creator := range c.Creators {
-		resource.Creators = append(resource.Creators, dataCiteCreator{creator})
+		name, _ := cutBraces(creator)
+		resource.Creators = append(resource.Creators, dataCiteCreator{name})
 	}
 	if c.License != "" {
 		resource.Rights = []dataCiteElement{newElement(c.License,

@@ -3,9 +3,14 @@ package client
 import (
 	"cmp"
 	"context"
+	"net/url"
+	"regexp"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
@@ -13,7 +18,7 @@ import (
 // Description is what a citation and a search know of a project.
 type Description struct {
 	Title, Abstract string
-	// Creators are "Family, Given" for persons.
+	// Creators are "Family, Given" for persons. Braces around a name mark an organization.
 	Creators, Keywords []string
 	// License is an SPDX identifier.
 	License, DOI string
@@ -62,8 +67,42 @@ func setField[Value any](change *pb.DescriptionChange, name string, field, value
 	}
 }
 
-// doiPrefixes precede a DOI as it is usually copied.
-var doiPrefixes = []string{"https://doi.org/", "http://doi.org/", "https://dx.doi.org/", "http://dx.doi.org/", "doi:"}
+// pastedDOI matches a DOI as it is usually copied. Its groups are the resolver's address, if any, and the rest.
+var pastedDOI = regexp.MustCompile(`(?is)^(?:doi(?::\s*|\s+))?((?:https?://)?(?:dx\.|www\.)?doi\.org/)?(.*)$`)
+
+// parseDOI returns the DOI that text is, or leads to.
+func parseDOI(text string) (string, error) {
+	groups := pastedDOI.FindStringSubmatch(text)
+	if groups[1] == "" {
+		return groups[2], nil
+	}
+	parsed, err := url.Parse("https://doi.org/" + groups[2])
+	if err != nil {
+		return "", errcode.New(errcode.Invalid, "DOI: %w", err)
+	}
+	return strings.TrimPrefix(parsed.Path, "/"), nil
+}
+
+// lineEndings converts those of Windows, classic Mac OS and word processors.
+var lineEndings = strings.NewReplacer("\r\n", "\n", "\r", "\n", "\v", "\n", "\f", "\n", "\u0085", "\n")
+
+// trimPasted removes the white space and the byte order mark that surround text from a file or a clipboard.
+func trimPasted(text string) string {
+	return strings.TrimFunc(text, func(character rune) bool { return unicode.IsSpace(character) || character == '\ufeff' })
+}
+
+// normalizeDescription leaves the caller's slices unchanged.
+func normalizeDescription(values *pb.ProjectDescription) (err error) {
+	values.Title, values.License, values.Abstract = trimPasted(values.Title), trimPasted(values.License), lineEndings.Replace(trimPasted(values.Abstract))
+	values.Creators, values.Keywords = slices.Clone(values.Creators), slices.Clone(values.Keywords)
+	for _, terms := range [][]string{values.Creators, values.Keywords} {
+		for i, term := range terms {
+			terms[i] = trimPasted(term)
+		}
+	}
+	values.Doi, err = parseDOI(trimPasted(values.Doi))
+	return err
+}
 
 // DescribeProject changes the description of a project that the user owns, and returns the result.
 func (c *Client) DescribeProject(ctx context.Context, project string, change DescriptionChange) (DescribedProject, error) {
@@ -76,10 +115,9 @@ func (c *Client) DescribeProject(ctx context.Context, project string, change Des
 	setField(encoded, "creators", &values.Creators, change.Creators)
 	setField(encoded, "keywords", &values.Keywords, change.Keywords)
 	setField(encoded, "listed", &values.Listed, change.Listed)
-	for _, prefix := range doiPrefixes {
-		values.Doi = strings.TrimPrefix(values.Doi, prefix)
+	if err := normalizeDescription(values); err != nil {
+		return DescribedProject{}, err
 	}
-	values.Abstract = strings.ReplaceAll(values.Abstract, "\r\n", "\n")
 	texts := slices.Concat([]string{values.Title, values.Abstract, values.License, values.Doi}, values.Creators, values.Keywords)
 	if err := cmp.Or(names.ValidateName(project), validateText("description", texts...)); err != nil {
 		return DescribedProject{}, err
@@ -106,6 +144,9 @@ func (c *Client) GetDescription(ctx context.Context, project string) (DescribedP
 func (c *Client) SearchProjects(ctx context.Context, text string) (projects []DescribedProject, matchCount int, _ error) {
 	if err := validateText("text", text); err != nil {
 		return nil, 0, err
+	}
+	if doi, err := parseDOI(trimPasted(text)); err == nil && strings.HasPrefix(doi, "10.") && utf8.ValidString(doi) {
+		text = doi
 	}
 	reply, err := callCore(ctx, c, pb.NewDescriptionsClient(c.profile.Core).SearchProjects, &pb.SearchRequest{Text: text})
 	for _, project := range reply.GetProjects() {

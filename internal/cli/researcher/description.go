@@ -93,7 +93,7 @@ func (c commands) newProjectDescribeCommand() *cobra.Command {
 	flags := describe.Flags()
 	flags.StringVar(&values.Title, "title", "", "the title")
 	flags.StringVar(&values.Abstract, "abstract", "", "a summary of up to 4,000 bytes")
-	flags.StringArrayVar(&values.Creators, "creator", nil, "a person as 'Family, Given', or an organization; repeat it for each")
+	flags.StringArrayVar(&values.Creators, "creator", nil, "a person as 'Family, Given', or an organization, in {braces} if it has a comma; repeat it for each")
 	flags.StringArrayVar(&values.Keywords, "keyword", nil, "a keyword; repeat it for each")
 	flags.StringVar(&values.License, "license", "", "an SPDX identifier such as CC-BY-4.0")
 	flags.StringVar(&values.DOI, "doi", "", "a DOI that is registered for the project")

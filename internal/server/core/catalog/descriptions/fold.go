@@ -1,6 +1,7 @@
 package descriptions
 
 import (
+	"strings"
 	"sync/atomic"
 	"unicode"
 
@@ -13,6 +14,12 @@ import (
 // foldedRunes memoizes foldRune for the Basic Multilingual Plane. Its transformers process only about 10 MB a second.
 var foldedRunes [1 << 16]atomic.Pointer[string]
 
+// asciiSpellings has the folded Latin letters that lack a decomposition, and the punctuation that word processors substitute.
+var asciiSpellings = strings.NewReplacer(
+	"ø", "o", "ł", "l", "đ", "d", "ð", "d", "ħ", "h", "ŧ", "t", "ı", "i", "ŋ", "n", "ə", "e", "ƀ", "b", "ǥ", "g", "ɨ", "i", "ʉ", "u", "ƶ", "z",
+	"ɓ", "b", "ɗ", "d", "ƙ", "k", "æ", "ae", "œ", "oe", "þ", "th",
+	"‘", "'", "’", "'", "ʼ", "'", "ʻ", "'", "“", `"`, "”", `"`, "‐", "-", "–", "-", "—", "-", "−", "-")
+
 func foldRune(character rune) string {
 	isMemoized := int(character) < len(foldedRunes)
 	if isMemoized {
@@ -20,7 +27,8 @@ func foldRune(character rune) string {
 			return *folded
 		}
 	}
-	folded, _, _ := transform.String(transform.Chain(norm.NFKD, runes.Remove(runes.In(unicode.Mn)), cases.Fold()), string(character)) // None fails.
+	folded, _, _ := transform.String(transform.Chain(norm.NFKD, runes.Remove(runes.In(unicode.Mn)), runes.Remove(runes.In(unicode.Cf)), cases.Fold()), string(character)) // None fails.
+	folded = asciiSpellings.Replace(folded)
 	if isMemoized {
 		foldedRunes[character].Store(&folded)
 	}

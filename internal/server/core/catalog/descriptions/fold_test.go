@@ -15,3 +15,12 @@ func TestFoldTextIgnoresCaseAccentsAndNormalization(t *testing.T) {
 		require.Equal(t, expected, foldText(expected))
 	}
 }
+
+func TestFoldTextCoversLettersWithoutADecomposition(t *testing.T) {
+	for text, expected := range map[string]string{
+		"Tromsø, Łódź, Đồng Nai": "tromso, lodz, dong nai", "Ħamrun Diyarbakır Ǿ": "hamrun diyarbakir o", "Ærø Œuvre Þórður": "aero oeuvre thordur",
+		"O’Brien 2020–2024 car\u00adbon": "o'brien 2020-2024 carbon",
+	} {
+		require.Equal(t, expected, foldText(text))
+	}
+}
