@@ -96,12 +96,18 @@ func newWebService(runtime *node.Runtime, authority *identity.Authority, provide
 	}, nil
 }
 
-func (a *webAccess) loadCertificate(runtime *node.Runtime) (_ *tls.Config, err error) {
+func (a *webAccess) loadCertificate(runtime *node.Runtime) (*tls.Config, error) {
 	// The port has no ticket keys, so a client that asks for a ticket would fail its handshake.
 	config := &tls.Config{MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true}
 	if runtime.Config.WebCertificateFile != "" {
-		config.GetCertificate, err = web.WatchCertificateFiles(runtime.Config.WebCertificateFile, runtime.Config.WebKeyFile)
-		return config, err
+		files, err := web.WatchCertificateFiles(runtime.Config.WebCertificateFile, runtime.Config.WebKeyFile, runtime.Logger)
+		if err != nil {
+			return nil, err
+		}
+		runtime.AddWarnings(files.ListWarnings)
+		runtime.AddHealthCheck(files.CheckExpiry)
+		config.GetCertificate = files.GetCertificate
+		return config, nil
 	}
 	host, _, _ := net.SplitHostPort(runtime.Config.AdvertiseAddress) // The configuration is valid.
 	certificate, err := web.LoadSelfSigned(runtime.State, host)

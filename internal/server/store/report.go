@@ -2,9 +2,11 @@ package store
 
 import (
 	"context"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -38,6 +40,8 @@ type reporter struct {
 	instanceEpoch atomic.Uint64
 	// reportRefusal is set while a core refuses the heartbeats.
 	reportRefusal atomic.Pointer[pb.Warning]
+	// reloadFailure is set while the file at configPath cannot be applied.
+	reloadFailure atomic.Pointer[pb.Warning]
 }
 
 // runReports sends the heartbeat, and sends it early when a disk changes.
@@ -68,30 +72,41 @@ func (r *reporter) runReports(ctx context.Context) {
 }
 
 func (r *reporter) listReportWarnings() []*pb.Warning {
-	if refusal := r.reportRefusal.Load(); refusal != nil {
-		return []*pb.Warning{refusal}
-	}
-	return nil
+	return slices.DeleteFunc([]*pb.Warning{r.reportRefusal.Load(), r.reloadFailure.Load()}, func(warning *pb.Warning) bool { return warning == nil })
 }
 
 // reloadDisks applies changes to the list of disks in the configuration file. It keeps the present
-// list while the file is unreadable or invalid.
+// list, and raises a warning, while the file is unreadable or invalid.
 func (r *reporter) reloadDisks(ctx context.Context) {
+	err := r.applyConfiguration(ctx)
+	if err == nil {
+		r.reloadFailure.Store(nil)
+		return
+	}
+	r.configInfo = nil
+	warning := &pb.Warning{Kind: "configuration_ignored", Message: "the store keeps its earlier list of disks: " + err.Error()}
+	if r.reloadFailure.Swap(warning).GetMessage() != warning.Message {
+		r.logger.Error("the changed configuration is ignored", "error", err)
+	}
+}
+
+func (r *reporter) applyConfiguration(ctx context.Context) error {
 	info, err := os.Stat(r.configPath)
 	if err != nil || r.configInfo != nil && os.SameFile(info, r.configInfo) && info.ModTime().Equal(r.configInfo.ModTime()) && info.Size() == r.configInfo.Size() {
-		return
+		return err
 	}
 	r.configInfo = info
 	configuration, err := config.LoadNode(r.configPath)
 	if err != nil {
-		r.logger.Error("the changed configuration is ignored", "error", err)
-		return
+		return err
 	}
-	if configuration.GetPrincipal() == r.views.Principal {
-		for _, added := range r.disks.SetPaths(configuration.Disks) {
-			go r.monitor.MonitorDisk(ctx, added)
-		}
+	if actual := configuration.GetPrincipal(); actual != r.views.Principal {
+		return fmt.Errorf("%s configures %s, expected %s", r.configPath, actual, r.views.Principal)
 	}
+	for _, added := range r.disks.SetPaths(configuration.Disks) {
+		go r.monitor.MonitorDisk(ctx, added)
+	}
+	return nil
 }
 
 func (r *reporter) sendReport(ctx context.Context) error {

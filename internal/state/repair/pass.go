@@ -118,8 +118,11 @@ func (p *pass) scheduleStripe(level priority, stripeID uint64, groups []stripest
 			margin--
 		}
 	}
-	var groupIndexes []int
+	var groupIndexes, limitedIndexes []int
 	for _, group := range groups {
+		if level >= priorityMove && p.isMoveLimited(group, margin) {
+			limitedIndexes = append(limitedIndexes, group.GetGroupIndex())
+		}
 		isServed := p.isServedBy(level, group, margin)
 		if !isServed && level == priorityMove && group.Site.HasGroupsOutsideRegion && group.IsReadable() {
 			p.cost += manifestCost
@@ -152,9 +155,12 @@ func (p *pass) scheduleStripe(level priority, stripeID uint64, groups []stripest
 		}
 		isBlocked, err = p.scheduleRebuilds(job, groupIndexes, margin)
 	case priorityMove:
-		isBlocked, err = p.scheduleMoves(job, groupIndexes)
+		isBlocked, err = p.scheduleMoves(job, groupIndexes, limitedIndexes)
 	default:
 		isBlocked = p.scheduleLocalMoves(job, groupIndexes)
+		if level == priorityLimitedLocal && !isBlocked {
+			isBlocked = p.scheduleLimitedMoves(job, limitedIndexes)
+		}
 	}
 	p.addProposal(job)
 	return isBlocked, err
@@ -320,15 +326,42 @@ func isRebuild(pending *pb.GroupPlacement) bool {
 	return pending.Method != pb.RepairMethod_REPAIR_METHOD_LOCAL && pending.Method != pb.RepairMethod_REPAIR_METHOD_COPY
 }
 
-func (p *pass) scheduleMoves(job *job, groupIndexes []int) (isBlocked bool, _ error) {
+// staysInStore reports whether a spare disk takes the group's fragments, at no cost to the links.
+func (p *pass) staysInStore(job *job, groupIndex int) bool {
+	source := p.table.GetSite(job.stripe.Groups[groupIndex].Site)
+	p.selectGroup(job, groupIndex)
+	mayStay := source.State != pb.SiteState_SITE_STATE_DRAINING && !isOverPledge(source) &&
+		!placement.IsOutsideRegion(p.table, job.stripe, job.stripe.Groups[groupIndex])
+	return mayStay && !p.hasFailedLocally(job, groupIndex) && p.planner.PlanLocalMove(job.stripe, groupIndex, job.fragmentBytes) != nil
+}
+
+// isMoveLimited reports whether group must leave a disk of a site that limits local repair.
+func (p *pass) isMoveLimited(group stripestate.IndexedGroup, margin int) bool {
+	return p.getSettings(group.Site).GetLocalRepairBytesPerSecond() > 0 &&
+		p.getRepairAction(group, margin) == actionLocalMove && group.CountDisks(p.mustVacate) > 0
+}
+
+// scheduleLimitedMoves copies the groups for which isMoveLimited is true to another store of their site, if that is their target.
+func (p *pass) scheduleLimitedMoves(job *job, groupIndexes []int) (isBlocked bool) {
 	for _, groupIndex := range groupIndexes {
-		source := p.table.GetSite(job.stripe.Groups[groupIndex].Site)
-		p.selectGroup(job, groupIndex)
-		mayStay := source.State != pb.SiteState_SITE_STATE_DRAINING && !isOverPledge(source) &&
-			!placement.IsOutsideRegion(p.table, job.stripe, job.stripe.Groups[groupIndex])
-		if mayStay && !p.hasFailedLocally(job, groupIndex) &&
-			p.planner.PlanLocalMove(job.stripe, groupIndex, job.fragmentBytes) != nil {
-			continue // a spare disk takes the fragment, at no cost to the links
+		if placement.GetPendingGroup(job.stripe, uint32(groupIndex)) != nil || p.staysInStore(job, groupIndex) {
+			continue
+		}
+		site, placementCount := p.table.GetSite(job.stripe.Groups[groupIndex].Site), len(job.placements)
+		if target, _ := p.selectTarget(job, groupIndex); target.GetSite() == site.Name {
+			if isBlocked = p.isRateExceeded(site) || p.scheduleCopy(job, groupIndex, target); len(job.placements) > placementCount {
+				p.chargeRate(site, placement.GetGroupBytes(target, job.fragmentBytes))
+			}
+		}
+	}
+	return isBlocked
+}
+
+// scheduleMoves leaves the moves of limitedIndexes within their site to scheduleLimitedMoves.
+func (p *pass) scheduleMoves(job *job, groupIndexes, limitedIndexes []int) (isBlocked bool, _ error) {
+	for _, groupIndex := range groupIndexes {
+		if p.staysInStore(job, groupIndex) {
+			continue
 		}
 		target, _ := p.selectTarget(job, groupIndex)
 		if isDeferred, isWaiting := p.deferForRemovedDisk(job, groupIndex, target); isDeferred {
@@ -339,7 +372,8 @@ func (p *pass) scheduleMoves(job *job, groupIndexes []int) (isBlocked bool, _ er
 		if err != nil {
 			return false, err
 		}
-		isBlocked = isWaiting || target != nil && p.scheduleDeparture(job, groupIndex, target) || isBlocked
+		isLimited := target.GetSite() == job.stripe.Groups[groupIndex].Site && slices.Contains(limitedIndexes, groupIndex)
+		isBlocked = isWaiting || target != nil && !isLimited && p.scheduleDeparture(job, groupIndex, target) || isBlocked
 	}
 	return isBlocked, nil
 }

@@ -1,8 +1,6 @@
 package durabilityservice
 
 import (
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/server/core/keyservice"
@@ -16,7 +14,6 @@ func (s *service) addKeyStatus(status *pb.FederationStatus, state local.Snapshot
 	if err != nil {
 		return err
 	}
-	status.Stripes = proto.CloneOf(status.Stripes) // The counts may be cached.
 	status.KeyEpoch, status.KeyThreshold = keys.GetNewestEpoch(), keys.GetWriteKey().GetThreshold()
 	status.KeyHolders = evidence.ListHolders(keys.GetWriteKey())
 	for _, key := range keys {

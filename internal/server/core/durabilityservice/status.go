@@ -5,8 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers"
@@ -49,6 +52,7 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 	if status.Stripes, err = s.counts.getCounts(state, state.Table); err != nil {
 		return nil, err
 	}
+	status.Stripes = proto.CloneOf(status.Stripes) // The counts may be cached, and their margins are lowered below.
 	if status.PendingDeletions, err = s.getPendingDeletions(state); err != nil {
 		return nil, err
 	}
@@ -77,6 +81,10 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 		status.Sites = append(status.Sites, siteStatus)
 	}
 	for groupID, group := range s.replica.GetGroupStatuses() {
+		// No stripe is readable without a majority of each group. A core that is cut off cannot tell which voters are online.
+		if status.Current {
+			limitMargin(status.Stripes, status.Stripes.Total, getVoterMargin(group, status.Sites))
+		}
 		if groupID == 0 {
 			status.Voters = slices.Sorted(slices.Values(group.Voters))
 		}
@@ -103,6 +111,17 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 		status.DurableWriteRefusal = err.Error()
 	}
 	return status, nil
+}
+
+// getVoterMargin returns the number of further site losses that leave group, which has a majority now, with one.
+func getVoterMargin(group consensus.GroupStatus, sites []*pb.SiteStatus) int {
+	margin := len(group.Voters) - (len(group.Voters)/2 + 1)
+	for _, site := range sites {
+		if slices.Contains(group.Voters, site.Name) && (!placement.IsOnline(site.State) || slices.Contains(group.ErasedVoters, site.Name)) {
+			margin--
+		}
+	}
+	return max(margin, 0)
 }
 
 // getTrialSize returns the payload that must fit for writes to count as ready: a full stripe, or a

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
@@ -11,15 +12,26 @@ import (
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
-// maxHealthyStaleness is the staleness of the access group past which a core refuses lookups.
+// maxHealthyStaleness is the staleness of a group past which a core refuses lookups in it.
 const maxHealthyStaleness = 15 * time.Second
 
 func (s *service) checkHealth() error {
 	if err := s.replica.CheckNotDissenting(); err != nil {
 		return err
 	}
-	if s.replica.GetStaleness(raftgroup.Access) > maxHealthyStaleness {
-		return fmt.Errorf("the replica has not been confirmed as current for over %s", maxHealthyStaleness)
+	return checkStaleness(s.runtime.Trust.GetRegistry().IndexShardCount, s.replica.GetStaleness)
+}
+
+// checkStaleness covers every group, since each has its own voters.
+func checkStaleness(indexShardCount uint32, getStaleness func(raftgroup.ID) time.Duration) error {
+	var staleGroups []string
+	for group := range raftgroup.GetIndexID(indexShardCount) {
+		if getStaleness(group) > maxHealthyStaleness {
+			staleGroups = append(staleGroups, raftgroup.Format(group))
+		}
+	}
+	if len(staleGroups) > 0 {
+		return fmt.Errorf("the replica has not been confirmed as current for over %s: %s", maxHealthyStaleness, strings.Join(staleGroups, ", "))
 	}
 	return nil
 }

@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
-	"sync"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/statedir"
@@ -22,8 +21,6 @@ import (
 const (
 	certificateFile    = "web-certificate"
 	selfSignedLifetime = 20 * 365 * 24 * time.Hour
-	// reloadInterval is how soon a renewed certificate file takes effect.
-	reloadInterval = time.Minute
 )
 
 // LoadSelfSigned returns the gateway's own certificate for host, and creates it if necessary. It is
@@ -74,26 +71,4 @@ func generateSelfSigned(host string) ([]byte, error) {
 // EncodeCertificate converts DER to PEM.
 func EncodeCertificate(certificate []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})
-}
-
-// WatchCertificateFiles returns a function for tls.Config.GetCertificate that follows renewals of the
-// files. While they are unreadable or do not match, it keeps the last certificate.
-func WatchCertificateFiles(certificatePath, keyPath string) (func(*tls.ClientHelloInfo) (*tls.Certificate, error), error) {
-	initial, err := tls.LoadX509KeyPair(certificatePath, keyPath)
-	if err != nil {
-		return nil, fmt.Errorf("load web_certificate_file %q with web_key_file %q: %w", certificatePath, keyPath, err)
-	}
-	var mutex sync.Mutex
-	current, loadTime := &initial, time.Now()
-	return func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if time.Since(loadTime) >= reloadInterval {
-			loadTime = time.Now()
-			if renewed, err := tls.LoadX509KeyPair(certificatePath, keyPath); err == nil {
-				current = &renewed
-			}
-		}
-		return current, nil
-	}, nil
 }

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
@@ -57,16 +58,16 @@ func TestCertificateFilesAreReloaded(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(path, encoded, 0o600))
 	}
-	_, err := WatchCertificateFiles(path, path)
+	_, err := WatchCertificateFiles(path, path, slog.Default())
 	require.ErrorContains(t, err, "web_certificate_file")
 	synctest.Test(t, func(t *testing.T) {
 		writeCertificate("old.example")
-		getCertificate, err := WatchCertificateFiles(path, path)
+		files, err := WatchCertificateFiles(path, path, slog.Default())
 		require.NoError(t, err)
 		for _, change := range []func(){func() { writeCertificate("new.example") }, func() { _ = os.Remove(path) }} {
 			change()
 			time.Sleep(reloadInterval)
-			certificate, err := getCertificate(nil)
+			certificate, err := files.GetCertificate(nil)
 			require.NoError(t, err)
 			require.NoError(t, certificate.Leaf.VerifyHostname("new.example"))
 		}
