@@ -52,5 +52,12 @@ func TestWebAddressesAreThoseThatTheUserReaches(t *testing.T) {
 		})
 		// htslib signs the default port if the endpoint has it, but does not send it.
 		requireHost(host)
+
+		// The keys of a profile remain those of its endpoint's gateway once the first one is reachable.
+		_, process, _ := strings.Cut(runJSON("s3", "profile")["config"], " s3 credentials --process")
+		process, _, _ = strings.Cut(strings.ReplaceAll(process, "'", ""), "\n")
+		virtual.GetNetwork(federation).SetFirewall(func(*memnet.Host, string) bool { return false })
+		require.Equal(t, "https://"+host, runJSON(strings.Fields("s3 credentials" + process)...)["endpoint"])
+		federation.RequireExit(t, 2, federation.GetUserProfile(site), "s3", "credentials", "--gateway", host+":1")
 	})
 }

@@ -51,7 +51,7 @@ func newGuestCreateCommand(environment *command.Environment) *cobra.Command {
 				return errcode.New(errcode.Invalid, "a guest reads one version for a limited time: pass --tag, and --expires with a duration such as 90d")
 			}
 			// The secret is shown once, so nothing that can fail follows its creation.
-			endpoint, err := callGateway(ctx, environment, func(ctx context.Context, gateway pb.WebAccessClient) (*pb.WebEndpoint, error) {
+			endpoint, err := callGateway(ctx, environment, new(""), func(ctx context.Context, gateway pb.WebAccessClient) (*pb.WebEndpoint, error) {
 				return gateway.GetWebEndpoint(ctx, &pb.Empty{})
 			})
 			if errcode.IsUnimplemented(err) {

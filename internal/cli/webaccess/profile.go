@@ -34,7 +34,8 @@ func newProfileCommand(environment *command.Environment) *cobra.Command {
 		Use: "profile", Short: "Print a profile for ~/.aws/config that gives each S3 program new keys", Args: cobra.NoArgs,
 		RunE: func(subcommand *cobra.Command, _ []string) error {
 			// Only the endpoint of these keys is used.
-			credentials, certificatePath, err := issueCredentials(subcommand.Context(), environment, time.Minute)
+			var gatewayAddress string
+			credentials, certificatePath, err := issueCredentials(subcommand.Context(), environment, time.Minute, &gatewayAddress)
 			if err != nil {
 				return err
 			}
@@ -45,7 +46,8 @@ func newProfileCommand(environment *command.Environment) *cobra.Command {
 			}
 			lines := []string{
 				"[profile fedstore]", "region = " + signingRegion, "endpoint_url = " + credentials.Endpoint.GetUrl(),
-				fmt.Sprintf("credential_process = %s --profile %s s3 credentials --process", quoteWord(executable), quoteWord(directory)),
+				fmt.Sprintf("credential_process = %s --profile %s s3 credentials --process --gateway %s",
+					quoteWord(executable), quoteWord(directory), quoteWord(gatewayAddress)),
 			}
 			if certificatePath != "" {
 				lines = append(lines, "ca_bundle = "+certificatePath)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/cli/command"
@@ -41,11 +42,12 @@ func newCredentialsCommand(environment *command.Environment) *cobra.Command {
 	var lifetime time.Duration
 	command.AddDurationFlag(subcommand.Flags(), &lifetime, "expires", defaultCredentialLifetime, "how long the keys are valid, at most 90d")
 	isForProcess := subcommand.Flags().Bool("process", false, "answer as a credential_process, by default with keys for 1d")
+	gatewayAddress := subcommand.Flags().String("gateway", "", "ask only the gateway at `HOST:PORT`, since keys work only at their issuer")
 	subcommand.RunE = func(*cobra.Command, []string) error {
 		if *isForProcess && !subcommand.Flags().Changed("expires") {
 			lifetime = processCredentialLifetime
 		}
-		credentials, certificatePath, err := issueCredentials(subcommand.Context(), environment, lifetime)
+		credentials, certificatePath, err := issueCredentials(subcommand.Context(), environment, lifetime, gatewayAddress)
 		if err != nil {
 			return err
 		}
@@ -72,11 +74,11 @@ func newCredentialsCommand(environment *command.Environment) *cobra.Command {
 	return subcommand
 }
 
-// issueCredentials also returns the result of saveCertificate.
+// issueCredentials also returns the result of saveCertificate. gatewayAddress is that of callGateway.
 func issueCredentials(
-	ctx context.Context, environment *command.Environment, lifetime time.Duration,
+	ctx context.Context, environment *command.Environment, lifetime time.Duration, gatewayAddress *string,
 ) (_ *pb.S3Credentials, certificatePath string, _ error) {
-	credentials, err := callGateway(ctx, environment, func(ctx context.Context, gateway pb.WebAccessClient) (*pb.S3Credentials, error) {
+	credentials, err := callGateway(ctx, environment, gatewayAddress, func(ctx context.Context, gateway pb.WebAccessClient) (*pb.S3Credentials, error) {
 		return gateway.IssueS3Credentials(ctx, &pb.S3CredentialsRequest{LifetimeNs: int64(lifetime)})
 	})
 	if err == nil {
@@ -89,7 +91,7 @@ func newConsoleCommand(environment *command.Environment) *cobra.Command {
 	return &cobra.Command{
 		Use: "console", Short: "Print a single-use link that signs a browser in to the web console", Args: cobra.NoArgs,
 		RunE: func(subcommand *cobra.Command, _ []string) error {
-			link, err := callGateway(subcommand.Context(), environment, func(ctx context.Context, gateway pb.WebAccessClient) (*pb.ConsoleLink, error) {
+			link, err := callGateway(subcommand.Context(), environment, new(""), func(ctx context.Context, gateway pb.WebAccessClient) (*pb.ConsoleLink, error) {
 				return gateway.IssueConsoleLink(ctx, &pb.Empty{})
 			})
 			if err != nil {
@@ -111,7 +113,10 @@ func printFingerprint(environment *command.Environment, endpoint *pb.WebEndpoint
 	}
 }
 
-func callGateway[Response any](ctx context.Context, environment *command.Environment, call func(context.Context, pb.WebAccessClient) (*Response, error)) (*Response, error) {
+// callGateway calls the gateway at *gatewayAddress or, if that is empty, the first that it reaches, whose address it stores there.
+func callGateway[Response any](
+	ctx context.Context, environment *command.Environment, gatewayAddress *string, call func(context.Context, pb.WebAccessClient) (*Response, error),
+) (*Response, error) {
 	opened, err := environment.OpenProfile()
 	if err != nil {
 		return nil, err
@@ -123,8 +128,18 @@ func callGateway[Response any](ctx context.Context, environment *command.Environ
 	if err := opened.Core.RefreshRegistry(ctx); err != nil {
 		return nil, err
 	}
-	return enrollment.CallSelectedGateway(ctx, opened.Dialer, opened.Trust, opened.Principal.Site,
-		func(gateway transport.Target) error { return checkWebRoute(ctx, opened, gateway) }, pb.NewWebAccessClient,
+	required, listed := *gatewayAddress, opened.Trust.GetSite(opened.Principal.Site).GetGatewayAddresses()
+	if required != "" && !slices.Contains(listed, required) {
+		return nil, errcode.New(errcode.Invalid, "--gateway %q is not among the site's gateways %q; 'fedstore s3 profile' prints a current profile", required, listed)
+	}
+	checkGateway := func(gateway transport.Target) error {
+		if required != "" && gateway.Address != required {
+			return enrollment.ErrSkipGateway
+		}
+		*gatewayAddress = gateway.Address
+		return checkWebRoute(ctx, opened, gateway)
+	}
+	return enrollment.CallSelectedGateway(ctx, opened.Dialer, opened.Trust, opened.Principal.Site, checkGateway, pb.NewWebAccessClient,
 		func(gateway pb.WebAccessClient) (*Response, error) { return call(ctx, gateway) })
 }
 

@@ -173,6 +173,9 @@ func CallGateway[Client, Response any](
 	return CallSelectedGateway(ctx, dialer, trust, site, func(transport.Target) error { return nil }, newClient, call)
 }
 
+// ErrSkipGateway makes CallSelectedGateway omit a gateway without reporting it as the cause of a failure.
+var ErrSkipGateway = errors.New("the gateway is not selected")
+
 // CallSelectedGateway is CallGateway, but takes a gateway as unavailable while checkGateway fails.
 func CallSelectedGateway[Client, Response any](
 	ctx context.Context, dialer *transport.Dialer, trust *identity.Trust, site string, checkGateway func(transport.Target) error,
@@ -182,7 +185,7 @@ func CallSelectedGateway[Client, Response any](
 	for range retry.Default.IterateAttempts(ctx) {
 		for _, gateway := range transport.GetGatewayTargets(trust.GetSite(site)) {
 			if err := checkGateway(gateway); err != nil {
-				if ctx.Err() == nil {
+				if ctx.Err() == nil && !errors.Is(err, ErrSkipGateway) {
 					cause = err
 				}
 				continue
