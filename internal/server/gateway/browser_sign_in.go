@@ -24,7 +24,7 @@ func (b browserSignIn) useClient(
 		return errcode.New(errcode.Unavailable, "%d sign-ins are already pending", maxPendingSignInCount)
 	}
 	defer b.provider.pending.Release(1)
-	ctx = oidc.ClientContext(ctx, b.provider.client)
+	ctx = b.provider.newClientContext(ctx)
 	discovered, client, err := b.provider.discoverClient(ctx)
 	if err != nil {
 		return err
@@ -50,7 +50,7 @@ func (b browserSignIn) RedeemCode(ctx context.Context, authorization console.Aut
 		if refusal, isRefusal := errors.AsType[*oauth2.RetrieveError](err); isRefusal && refusal.ErrorCode == "invalid_grant" {
 			return errcode.New(errcode.Denied, "the identity provider refuses the code, which may have expired or been used")
 		} else if err != nil {
-			return b.provider.wrapError("redeem the code", err)
+			return b.provider.wrapError(ctx, "redeem the code", err)
 		}
 		if authenticated, err = b.provider.verifyToken(ctx, discovered, token); err == nil && authenticated.nonce != authorization.Nonce {
 			return errcode.New(errcode.Denied, "the ID token has the nonce of another sign-in")

@@ -39,9 +39,9 @@ const (
 // provider is the site's OpenID Connect provider. The gateway, not the user's machine, is its
 // client, so no token leaves the gateway unless it is sealed.
 type provider struct {
-	config  *config.OIDC
-	client  *http.Client
-	pending *semaphore.Weighted
+	config    *config.OIDC
+	transport http.RoundTripper
+	pending   *semaphore.Weighted
 }
 
 // account is a person whom the provider has authenticated.
@@ -55,9 +55,9 @@ type account struct {
 func newProvider(configuration *config.OIDC, proxy transport.Proxy) *provider {
 	dial := func(ctx context.Context, _, address string) (net.Conn, error) { return proxy.Dial(ctx, address) }
 	return &provider{
-		config:  configuration,
-		client:  &http.Client{Timeout: providerTimeout, Transport: &http.Transport{DialContext: dial, IdleConnTimeout: time.Minute}},
-		pending: semaphore.NewWeighted(maxPendingSignInCount),
+		config:    configuration,
+		transport: &http.Transport{DialContext: dial, IdleConnTimeout: time.Minute},
+		pending:   semaphore.NewWeighted(maxPendingSignInCount),
 	}
 }
 
@@ -111,7 +111,7 @@ func (p *provider) runDeviceFlow(ctx context.Context, sendPrompt func(*pb.SignIn
 		return account{}, errcode.New(errcode.Unavailable, "%d sign-ins are already pending", maxPendingSignInCount)
 	}
 	defer p.pending.Release(1)
-	ctx, cancel := context.WithTimeout(oidc.ClientContext(ctx, p.client), signInTimeout)
+	ctx, cancel := context.WithTimeout(p.newClientContext(ctx), signInTimeout)
 	defer cancel()
 	discovered, client, err := p.discoverClient(ctx)
 	if err != nil {
@@ -119,11 +119,11 @@ func (p *provider) runDeviceFlow(ctx context.Context, sendPrompt func(*pb.SignIn
 	}
 	deviceContext := ctx
 	if client.ClientSecret != "" {
-		deviceContext = oidc.ClientContext(ctx, &http.Client{Timeout: providerTimeout, Transport: basicAuthentication{p}})
+		deviceContext = oidc.ClientContext(ctx, &http.Client{Timeout: providerTimeout, Transport: basicAuthentication{p, getOutageDetector(ctx)}})
 	}
 	device, err := client.DeviceAuth(deviceContext)
 	if err != nil {
-		return account{}, p.wrapError("start the device flow", err)
+		return account{}, p.wrapError(ctx, "start the device flow", err)
 	}
 	if err := sendPrompt(&pb.SignInPrompt{VerificationUrl: cmp.Or(device.VerificationURIComplete, device.VerificationURI), UserCode: device.UserCode}); err != nil {
 		return account{}, err
@@ -136,7 +136,7 @@ func (p *provider) runDeviceFlow(ctx context.Context, sendPrompt func(*pb.SignIn
 	case errors.Is(err, context.DeadlineExceeded), refusal != nil && refusal.ErrorCode == "expired_token":
 		return account{}, errcode.New(errcode.Denied, "the sign-in was not completed in time; run the command again")
 	case err != nil:
-		return account{}, p.wrapError("poll for the token", err)
+		return account{}, p.wrapError(ctx, "poll for the token", err)
 	}
 	return p.verifyToken(ctx, discovered, token)
 }
@@ -150,7 +150,7 @@ func (p *provider) discoverClient(ctx context.Context) (*oidc.Provider, *oauth2.
 		err = discovered.Claims(&metadata)
 	}
 	if err != nil {
-		return nil, nil, p.wrapError("read the metadata", err)
+		return nil, nil, p.wrapError(ctx, "read the metadata", err)
 	}
 	client := &oauth2.Config{
 		ClientID: p.config.ClientID, ClientSecret: p.config.ClientSecret,
@@ -175,7 +175,7 @@ func (p *provider) refreshSession(ctx context.Context, refreshToken string) (str
 	if refreshToken == "" {
 		return "", refusal
 	}
-	ctx = oidc.ClientContext(ctx, p.client)
+	ctx = p.newClientContext(ctx)
 	_, client, err := p.discoverClient(ctx)
 	if err != nil {
 		return "", err
@@ -184,7 +184,7 @@ func (p *provider) refreshSession(ctx context.Context, refreshToken string) (str
 	if answer, isAnswer := errors.AsType[*oauth2.RetrieveError](err); isAnswer && answer.ErrorCode == "invalid_grant" {
 		return "", refusal
 	} else if err != nil {
-		return "", p.wrapError("refresh the session", err)
+		return "", p.wrapError(ctx, "refresh the session", err)
 	}
 	return token.RefreshToken, nil
 }
@@ -201,7 +201,7 @@ func (p *provider) verifyToken(ctx context.Context, discovered *oidc.Provider, t
 		err = idToken.Claims(&claims)
 	}
 	if err != nil {
-		return account{}, p.wrapError("verify the ID token", err)
+		return account{}, p.wrapError(ctx, "verify the ID token", err)
 	}
 	// A provider may reveal the profile only at its userinfo endpoint.
 	if claims[p.getUsernameClaim()] == nil && discovered.UserInfoEndpoint() != "" {
@@ -213,7 +213,7 @@ func (p *provider) verifyToken(ctx context.Context, discovered *oidc.Provider, t
 			err = info.Claims(&claims)
 		}
 		if err != nil {
-			return account{}, p.wrapError("read the user's profile", err)
+			return account{}, p.wrapError(ctx, "read the user's profile", err)
 		}
 	}
 	userName, err := p.getUserName(claims)
@@ -249,10 +249,10 @@ func toLowerASCII(c rune) rune {
 	return c
 }
 
-// wrapError makes a network failure errcode.Unavailable. Any other is a misconfiguration.
-func (p *provider) wrapError(action string, err error) error {
+// wrapError makes a network failure, and the statuses 429 and 5xx, errcode.Unavailable. Any other is a misconfiguration.
+func (p *provider) wrapError(ctx context.Context, action string, err error) error {
 	code := errcode.Other
-	if networkError := new(*url.Error); errors.As(err, networkError) {
+	if networkError := new(*url.Error); errors.As(err, networkError) || getOutageDetector(ctx).isUnavailable.Load() {
 		code = errcode.Unavailable
 	}
 	return errcode.New(code, "identity provider %s: %s: %.500s", p.config.Issuer, action, err.Error())
@@ -260,12 +260,15 @@ func (p *provider) wrapError(action string, err error) error {
 
 // basicAuthentication adds the client's credentials, which package oauth2 omits from the device
 // authorization request.
-type basicAuthentication struct{ provider *provider }
+type basicAuthentication struct {
+	provider  *provider
+	transport http.RoundTripper
+}
 
 func (b basicAuthentication) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request.Response == nil { // A redirection gets no credentials.
 		request = request.Clone(request.Context())
 		request.SetBasicAuth(url.QueryEscape(b.provider.config.ClientID), url.QueryEscape(b.provider.config.ClientSecret))
 	}
-	return b.provider.client.Transport.RoundTrip(request)
+	return b.transport.RoundTrip(request)
 }
