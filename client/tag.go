@@ -149,7 +149,7 @@ type ServingProject struct {
 
 // ServingOptions configure ListServingProjects.
 type ServingOptions struct {
-	// OnlyUnpublished considers only the paths that the collection no longer publishes.
+	// OnlyUnpublished considers only the paths that the collection's patterns exclude, or all if it is unpublished.
 	OnlyUnpublished bool
 }
 

@@ -50,6 +50,26 @@ func ParseExclusion(root, text string) (Exclusion, error) {
 	return Exclusion{globs: globs, matchesPath: strings.Contains(glob, "/"), onlyDirectories: onlyDirectories}, nil
 }
 
+// Exclusions are the compiled patterns of a collection.
+type Exclusions []Exclusion
+
+// ParseExclusions is ParseExclusion for each of texts.
+func ParseExclusions(root string, texts []string) (exclusions Exclusions, _ error) {
+	for _, text := range texts {
+		exclusion, err := ParseExclusion(root, text)
+		if err != nil {
+			return nil, err
+		}
+		exclusions = append(exclusions, exclusion)
+	}
+	return exclusions, nil
+}
+
+// CoversEntry reports whether any of the patterns covers the entry at entryPath.
+func (e Exclusions) CoversEntry(entryPath []byte, isDirectory bool) bool {
+	return slices.ContainsFunc(e, func(exclusion Exclusion) bool { return exclusion.CoversEntry(entryPath, isDirectory) })
+}
+
 // ListRelativeExclusions returns, for each of patterns that is an absolute path beneath root, a pattern that matches
 // the same entries beneath any root.
 func ListRelativeExclusions(root string, patterns []string) (relativePatterns []string) {

@@ -325,7 +325,7 @@ type ListServingProjectsRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
 	Path       []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	// Considers only the paths that the collection's index lacks.
+	// Considers only the paths that the collection's patterns exclude, or all if it is unpublished.
 	OnlyUnindexed bool `protobuf:"varint,3,opt,name=only_unindexed,json=onlyUnindexed,proto3" json:"only_unindexed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -237,22 +237,17 @@ func findServedPath(
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, items.Close()) }()
-	entries, err := index.NewEntryCursor(core.GetShardReader(collection), collection.Id)
+	exclusions, err := names.ParseExclusions(string(collection.Root), collection.Excludes)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, entries.Close()) }()
 	for path := range names.WalkSubtree(items, message.Path, nil) {
-		if message.OnlyUnindexed && !collection.Unpublished {
-			if hash, err := entries.FindHash(path); err != nil {
-				return nil, err
-			} else if hash != nil {
-				continue
-			}
-		}
 		file, err := items.GetFile()
-		if err != nil || !view.IsParent(file) {
-			return file.GetPath(), err
+		if err != nil {
+			return nil, err
+		}
+		if !view.IsParent(file) && (!message.OnlyUnindexed || collection.Unpublished || exclusions.CoversEntry(path, file.GetType().IsDirectory())) {
+			return file.GetPath(), nil
 		}
 	}
 	return nil, nil
