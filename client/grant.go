@@ -161,6 +161,11 @@ func (c *Client) SetGrant(ctx context.Context, project string, grant Grant) (Gra
 	if err != nil {
 		return Grant{}, err
 	}
+	if grant.WithSnapshots {
+		if err := c.requireVersion4(ctx, "grants of snapshots"); err != nil {
+			return Grant{}, err
+		}
+	}
 	request.ReadVersion = cmp.Or(grant.ReadVersion, currentVersion)
 	request.Grant.WithSnapshots = grant.WithSnapshots || previous.WithSnapshots && !grant.RemovesSnapshots
 	reply, err := c.changeProject(ctx, c.catalog.AddGrant, request)

@@ -84,6 +84,9 @@ func (c *Client) callProject(ctx context.Context, call projectCall, request *pb.
 	if err != nil {
 		return nil, err
 	}
+	if err := c.checkEarlierCores(ctx, request); err != nil {
+		return nil, err
+	}
 	request.RequestId = newRequestID()
 	reply, err := call(ctx, request)
 	if err != nil {

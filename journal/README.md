@@ -13,6 +13,7 @@ names a Go test. The scripts of open bugs are in `test/knownissues`; those of la
 |---|---|
 | [archive](bugs/archive) | Archived files and their holds |
 | [audit](bugs/audit) | Reads and changes that the audit log omitted or exposed |
+| [catalog](bugs/catalog) | Descriptions, citations and search |
 | [command-order](bugs/command-order) | Delayed or repeated commands that overrode later ones |
 | [copy-lifetime](bugs/copy-lifetime) | Pins, holds, releases, prunes and compaction |
 | [fetch](bugs/fetch) | Output directories, filters and resumption |
@@ -20,6 +21,7 @@ names a Go test. The scripts of open bugs are in `test/knownissues`; those of la
 | [links](bugs/links) | Symbolic links in projects, snapshots and regions |
 | [listings](bugs/listings) | Listings that ended early, and mirrors that deleted files |
 | [metadata-disks](bugs/metadata-disks) | Mirrored logs, key shares and secrets on disks |
+| [monitoring](bugs/monitoring) | `status`, `/healthz` and certificates |
 | [projects-and-snapshots](bugs/projects-and-snapshots) | What a protect saves and checks |
 | [regions](bugs/regions) | Region rules and narrowing |
 | [restore](bugs/restore) | Metadata backups, `core restore` and suspension |

@@ -219,17 +219,24 @@ func (c commands) newStatCommand() *cobra.Command {
 			}
 			value := toEntryJSON(entry)
 			value.StalenessMs = new(staleness.Milliseconds())
+			result, durability := struct {
+				entryJSON
+				Durable *bool `json:"durable,omitempty"`
+			}{value, &value.Durable}, formatDurability(value)
+			if entry.HasEntries && entry.Totals == nil { // A core of release 6960906 does not tell.
+				result.Durable, durability = nil, ""
+			}
 			var lines []string
 			for _, field := range [][2]string{
 				{"path", value.Path}, {"type", string(value.Type)}, {"size", fmt.Sprint(value.Size)}, {"hash", value.Hash},
-				{"mode", value.Mode}, {"mtime", value.Mtime}, {"state", value.State}, {"durable", formatDurability(value)},
+				{"mode", value.Mode}, {"mtime", value.Mtime}, {"state", value.State}, {"durable", durability},
 				{"region", value.Region}, {"protected at", value.ProtectedAt}, {"retain until", value.RetainUntil}, {"delete after", value.DeleteAfter},
 			} {
 				if field[1] != "" {
 					lines = append(lines, fmt.Sprintf("%-13s %s", field[0]+":", names.EscapeText(field[1])))
 				}
 			}
-			return c.PrintResult(value, strings.Join(lines, "\n"))
+			return c.PrintResult(result, strings.Join(lines, "\n"))
 		})
 }
 

@@ -52,7 +52,11 @@ func newRestoreCommand(r *restoreCommand, name, summary string) *cobra.Command {
 			if subcommand.Flags().Changed("for") && r.owners == "" || subcommand.Flags().Changed("transfer-to") && r.newOwner == "" {
 				return errcode.New(errcode.Invalid, "the values of --for and --transfer-to must not be empty")
 			}
-			return r.runCommand(subcommand.Context(), arguments)
+			err := r.runCommand(subcommand.Context(), arguments)
+			if errcode.IsUnimplemented(err) {
+				return errcode.New(errcode.Unavailable, "the release of the core has no 'restore %s'; its administrator must upgrade it", name)
+			}
+			return err
 		},
 	}
 	flags := subcommand.Flags()
