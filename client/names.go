@@ -108,6 +108,8 @@ type AuditRecord struct {
 	Expiry time.Time
 	// Site authorized the read.
 	Site string
+	// IsUnconfirmed is set if the core of Site stopped before it had stored whether it served or refused the read.
+	IsUnconfirmed bool
 }
 
 // ReadAudit passes the records of name since a time to visit, in time order. It returns the sites
@@ -152,7 +154,7 @@ func (c *Client) ReadPathAudit(
 				Time: fromNanos(record.GetTimeNs()), User: record.GetUser(), Action: record.GetAction(), OmittedPathCount: record.GetOmittedPathCount(),
 				TargetUser: record.GetTargetUser(), Role: record.GetRole(), Site: record.GetSite(), Name: record.GetName(),
 				Tag:    record.GetTag(),
-				Expiry: fromNanos(record.GetExpiresNs()),
+				Expiry: fromNanos(record.GetExpiresNs()), IsUnconfirmed: record.GetIsUnconfirmed(),
 			}
 			for _, path := range record.GetPaths() {
 				converted.Paths = append(converted.Paths, string(path))

@@ -86,34 +86,52 @@ func (l *Log) runConcurrently(operation func(diskIndex int, directory string) er
 
 // ListFiles returns the files of the readable disks, in order of name.
 func (l *Log) ListFiles() []File {
+	files, _ := l.ListFilesAndHungDisks()
+	return files
+}
+
+// ListFilesAndHungDisks is ListFiles that also returns diskguard.ErrHung for each hung disk, which may have further copies.
+func (l *Log) ListFilesAndHungDisks() (files []File, hungErr error) {
 	copiesByName := map[string][]Copy{}
 	for diskIndex, directory := range l.directories {
-		if l.checkOwner(diskIndex) != nil {
-			continue
+		infos, err := l.listDisk(diskIndex)
+		if errors.Is(err, diskguard.ErrHung) {
+			hungErr = errors.Join(hungErr, err)
 		}
-		disk := l.disks[diskIndex]
-		// A failed disk contributes nothing.
-		infos, _ := diskguard.CallIn(disk, func() (infos []fs.FileInfo, _ error) {
-			entries, err := os.ReadDir(directory)
-			for _, entry := range entries {
-				if info, err := entry.Info(); err == nil {
-					infos = append(infos, info)
-				}
-			}
-			return infos, err
-		})
 		for _, info := range infos {
 			name := info.Name()
-			copiesByName[name] = append(copiesByName[name], Copy{filepath.Join(directory, name), info.Size(), disk})
+			copiesByName[name] = append(copiesByName[name], Copy{filepath.Join(directory, name), info.Size(), l.disks[diskIndex]})
 		}
 	}
-	var files []File
 	for _, name := range slices.Sorted(maps.Keys(copiesByName)) {
 		copies := copiesByName[name]
 		slices.SortStableFunc(copies, func(a, b Copy) int { return cmp.Compare(b.Size, a.Size) })
 		files = append(files, File{name, copies})
 	}
-	return files
+	return files, hungErr
+}
+
+func (l *Log) listDisk(diskIndex int) ([]fs.FileInfo, error) {
+	if err := l.checkOwner(diskIndex); err != nil {
+		return nil, err
+	}
+	return diskguard.CallIn(l.disks[diskIndex], func() (infos []fs.FileInfo, _ error) {
+		entries, err := os.ReadDir(l.directories[diskIndex])
+		for _, entry := range entries {
+			if info, err := entry.Info(); err == nil {
+				infos = append(infos, info)
+			}
+		}
+		return infos, err
+	})
+}
+
+// RemoveCopies removes every copy of f.
+func (f File) RemoveCopies() (err error) {
+	for _, fileCopy := range f.Copies {
+		err = errors.Join(err, fileCopy.disk.RunCall(func() error { return os.Remove(fileCopy.Path) }))
+	}
+	return err
 }
 
 // RemoveFilesBefore removes every copy of the files whose names sort before firstRetainedName.
@@ -123,9 +141,7 @@ func (l *Log) RemoveFilesBefore(firstRetainedName string) error {
 		if file.Name >= firstRetainedName {
 			break
 		}
-		for _, fileCopy := range file.Copies {
-			failures = append(failures, fileCopy.disk.RunCall(func() error { return os.Remove(fileCopy.Path) }))
-		}
+		failures = append(failures, file.RemoveCopies())
 	}
 	return errors.Join(failures...)
 }

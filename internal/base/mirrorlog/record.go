@@ -16,6 +16,8 @@ import (
 const (
 	recordHeaderSize = 8
 	readBufferSize   = 256 << 10
+	// sectorSize is the smallest unit that a disk writes.
+	sectorSize = 512
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -47,7 +49,7 @@ func (f Format) AppendRecord(destination, payload []byte) ([]byte, error) {
 
 // ReadFile yields each payload of file once, in order, until yield returns false. A payload is valid during
 // the call. After damage it continues in the next copy, and fails only if no complete copy is intact. A
-// torn last record is not an error.
+// record that a crash may have torn ends the file without an error, so the caller must know how many were synced.
 func (f Format) ReadFile(file File, yield func(payload []byte) bool) error {
 	yieldedCount, isStopped := 0, false
 	var readErr error
@@ -77,18 +79,18 @@ func (f Format) ReadFile(file File, yield func(payload []byte) bool) error {
 }
 
 // readRecords returns io.ErrUnexpectedEOF if reader ends inside the header or a record, as it does after a
-// crash and during a write.
+// crash and during a write, or if an invalid one has an unwritten sector.
 func (f Format) readRecords(reader io.Reader, yield func(payload []byte) bool) error {
 	buffer := make([]byte, len(f.Magic)+1)
 	if _, err := io.ReadFull(reader, buffer); err != nil {
 		return convertEOF(err)
 	}
 	if magic, version := buffer[:len(f.Magic)], buffer[len(f.Magic)]; string(magic) != f.Magic || version != f.Version {
-		return fmt.Errorf("header is %q with format version %d, but this program reads %q with version %d",
-			magic, version, f.Magic, f.Version)
+		return classifyDamage(buffer, 0, fmt.Errorf("header is %q with format version %d, but this program reads %q with version %d",
+			magic, version, f.Magic, f.Version))
 	}
 	var header [recordHeaderSize]byte
-	for recordIndex := 0; ; recordIndex++ {
+	for recordIndex, offset := 0, len(buffer); ; recordIndex, offset = recordIndex+1, offset+GetRecordSize(buffer) {
 		if _, err := io.ReadFull(reader, header[:]); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
@@ -96,7 +98,7 @@ func (f Format) readRecords(reader io.Reader, yield func(payload []byte) bool) e
 		}
 		size := int64(binary.BigEndian.Uint32(header[:]))
 		if size == 0 || size > int64(f.MaxPayloadSize) {
-			return fmt.Errorf("record %d has size %d, expected 1 to %d", recordIndex, size, f.MaxPayloadSize)
+			return classifyDamage(header[:], offset, fmt.Errorf("record %d has size %d, expected 1 to %d", recordIndex, size, f.MaxPayloadSize))
 		}
 		buffer = slices.Grow(buffer[:0], int(size))[:size]
 		if _, err := io.ReadFull(reader, buffer); err != nil {
@@ -104,12 +106,24 @@ func (f Format) readRecords(reader io.Reader, yield func(payload []byte) bool) e
 		}
 		expected, actual := binary.BigEndian.Uint32(header[4:]), crc32.Checksum(buffer, checksumTable)
 		if actual != expected {
-			return fmt.Errorf("record %d has checksum %08x, expected %08x", recordIndex, actual, expected)
+			return classifyDamage(slices.Concat(header[:], buffer), offset,
+				fmt.Errorf("record %d has checksum %08x, expected %08x", recordIndex, actual, expected))
 		}
 		if !yield(buffer) {
 			return nil
 		}
 	}
+}
+
+// classifyDamage adds io.ErrUnexpectedEOF to cause if the part of invalid in one sector is all zeros. invalid begins at
+// offset. After a power loss, a file can have the size of an unsynced append without all of its sectors.
+func classifyDamage(invalid []byte, offset int, cause error) error {
+	for size := sectorSize - offset%sectorSize; len(invalid) > 0; invalid, size = invalid[size:], sectorSize {
+		if size = min(size, len(invalid)); slices.Max(invalid[:size]) == 0 {
+			return fmt.Errorf("%w: %w", cause, io.ErrUnexpectedEOF)
+		}
+	}
+	return cause
 }
 
 func convertEOF(err error) error {

@@ -58,8 +58,11 @@ type AuditRecord struct {
 	// Of a read through a project, only in a site's log: the owner of each collection of paths, by its name, which can go
 	// to another user after a restore. Earlier releases logged none.
 	CollectionOwners map[string]string `protobuf:"bytes,115,rep,name=collection_owners,json=collectionOwners,proto3" json:"collection_owners,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In a segment: the read was logged before its authorization. In an answer: its core has also stopped before it
+	// stored whether it served or refused the read.
+	IsUnconfirmed bool `protobuf:"varint,116,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditRecord) Reset() {
@@ -218,6 +221,13 @@ func (x *AuditRecord) GetCollectionOwners() map[string]string {
 	return nil
 }
 
+func (x *AuditRecord) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
+}
+
 type ReadAuditRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -363,9 +373,11 @@ func (x *AuditPage) GetIsFiltered() bool {
 type AuditInventory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By segment name, the size of the records that are known to be durable.
-	SegmentSizes  map[string]uint64 `protobuf:"bytes,1,rep,name=segment_sizes,json=segmentSizes,proto3" json:"segment_sizes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SegmentSizes map[string]uint64 `protobuf:"bytes,1,rep,name=segment_sizes,json=segmentSizes,proto3" json:"segment_sizes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// By segment name, the time before which each record with is_unconfirmed has been confirmed or durably retracted.
+	DecidedBeforeNs map[string]int64 `protobuf:"bytes,2,rep,name=decided_before_ns,json=decidedBeforeNs,proto3" json:"decided_before_ns,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AuditInventory) Reset() {
@@ -405,11 +417,18 @@ func (x *AuditInventory) GetSegmentSizes() map[string]uint64 {
 	return nil
 }
 
+func (x *AuditInventory) GetDecidedBeforeNs() map[string]int64 {
+	if x != nil {
+		return x.DecidedBeforeNs
+	}
+	return nil
+}
+
 var File_fedstore_v1_audit_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_audit_proto_rawDesc = "" +
 	"\n" +
-	"\x17fedstore/v1/audit.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\x90\x05\n" +
+	"\x17fedstore/v1/audit.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xb7\x05\n" +
 	"\vAuditRecord\x12\x17\n" +
 	"\atime_ns\x18\x01 \x01(\x03R\x06timeNs\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
@@ -433,7 +452,8 @@ const file_fedstore_v1_audit_proto_rawDesc = "" +
 	"\bstage_id\x18p \x01(\x04R\astageId\x12-\n" +
 	"\x12needs_confirmation\x18q \x01(\bR\x11needsConfirmation\x12\x17\n" +
 	"\aname_id\x18r \x01(\x04R\x06nameId\x12[\n" +
-	"\x11collection_owners\x18s \x03(\v2..fedstore.v1.AuditRecord.CollectionOwnersEntryR\x10collectionOwners\x1aC\n" +
+	"\x11collection_owners\x18s \x03(\v2..fedstore.v1.AuditRecord.CollectionOwnersEntryR\x10collectionOwners\x12%\n" +
+	"\x0eis_unconfirmed\x18t \x01(\bR\risUnconfirmed\x1aC\n" +
 	"\x15CollectionOwnersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"|\n" +
@@ -447,12 +467,16 @@ const file_fedstore_v1_audit_proto_rawDesc = "" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12,\n" +
 	"\x06losses\x18\x03 \x03(\v2\x14.fedstore.v1.FailureR\x06losses\x12\x1f\n" +
 	"\vis_filtered\x18n \x01(\bR\n" +
-	"isFiltered\"\xa5\x01\n" +
+	"isFiltered\"\xc7\x02\n" +
 	"\x0eAuditInventory\x12R\n" +
-	"\rsegment_sizes\x18\x01 \x03(\v2-.fedstore.v1.AuditInventory.SegmentSizesEntryR\fsegmentSizes\x1a?\n" +
+	"\rsegment_sizes\x18\x01 \x03(\v2-.fedstore.v1.AuditInventory.SegmentSizesEntryR\fsegmentSizes\x12\\\n" +
+	"\x11decided_before_ns\x18\x02 \x03(\v20.fedstore.v1.AuditInventory.DecidedBeforeNsEntryR\x0fdecidedBeforeNs\x1a?\n" +
 	"\x11SegmentSizesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aB\n" +
+	"\x14DecidedBeforeNsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_audit_proto_rawDescOnce sync.Once
@@ -466,7 +490,7 @@ func file_fedstore_v1_audit_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_audit_proto_rawDescData
 }
 
-var file_fedstore_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_fedstore_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_fedstore_v1_audit_proto_goTypes = []any{
 	(*AuditRecord)(nil),      // 0: fedstore.v1.AuditRecord
 	(*ReadAuditRequest)(nil), // 1: fedstore.v1.ReadAuditRequest
@@ -474,18 +498,20 @@ var file_fedstore_v1_audit_proto_goTypes = []any{
 	(*AuditInventory)(nil),   // 3: fedstore.v1.AuditInventory
 	nil,                      // 4: fedstore.v1.AuditRecord.CollectionOwnersEntry
 	nil,                      // 5: fedstore.v1.AuditInventory.SegmentSizesEntry
-	(*Failure)(nil),          // 6: fedstore.v1.Failure
+	nil,                      // 6: fedstore.v1.AuditInventory.DecidedBeforeNsEntry
+	(*Failure)(nil),          // 7: fedstore.v1.Failure
 }
 var file_fedstore_v1_audit_proto_depIdxs = []int32{
 	4, // 0: fedstore.v1.AuditRecord.collection_owners:type_name -> fedstore.v1.AuditRecord.CollectionOwnersEntry
 	0, // 1: fedstore.v1.AuditPage.records:type_name -> fedstore.v1.AuditRecord
-	6, // 2: fedstore.v1.AuditPage.losses:type_name -> fedstore.v1.Failure
+	7, // 2: fedstore.v1.AuditPage.losses:type_name -> fedstore.v1.Failure
 	5, // 3: fedstore.v1.AuditInventory.segment_sizes:type_name -> fedstore.v1.AuditInventory.SegmentSizesEntry
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 4: fedstore.v1.AuditInventory.decided_before_ns:type_name -> fedstore.v1.AuditInventory.DecidedBeforeNsEntry
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_audit_proto_init() }
@@ -500,7 +526,7 @@ func file_fedstore_v1_audit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_audit_proto_rawDesc), len(file_fedstore_v1_audit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

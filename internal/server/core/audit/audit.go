@@ -49,6 +49,9 @@ type Log struct {
 	logger      *slog.Logger
 	retractions *mirrorlog.Log
 	hidden      hiddenRecords
+	// changes has, under the name of each expired segment, its records that are not reads.
+	changes   *mirrorlog.Log
+	diskCount int
 	// inheritedSegmentNanos is the start of the last segment of an earlier process.
 	inheritedSegmentNanos int64
 	// getUnixNanos dates the records.
@@ -57,6 +60,8 @@ type Log struct {
 
 	// hasFailingDisk keeps RepairMirror, its only user, from ending a segment at every call.
 	hasFailingDisk bool
+	// mergedRetractions has, by name, the copies that mergeRetractions has last merged.
+	mergedRetractions map[string][]mirrorlog.Copy
 
 	// mutex guards pending and lastNanos. It is never held during I/O.
 	mutex     sync.Mutex
@@ -78,9 +83,12 @@ func Open(stateDirectories []string, checkOwner func(stateDirectory string) erro
 	log := &Log{
 		mirror: mirrorlog.New(stateDirectories, directoryName).WithOwnerCheck(checkOwner), inventory: loadInventory(state, logger),
 		retractions: mirrorlog.New(stateDirectories, retractionDirectory).WithOwnerCheck(checkOwner),
-		logger:      logger, segment: &mirrorlog.Writer{}, getUnixNanos: func() int64 { return time.Now().UnixNano() },
+		changes:     mirrorlog.New(stateDirectories, changeDirectory).WithOwnerCheck(checkOwner),
+		diskCount:   len(stateDirectories), mergedRetractions: map[string][]mirrorlog.Copy{},
+		logger: logger, segment: &mirrorlog.Writer{}, getUnixNanos: func() int64 { return time.Now().UnixNano() },
 	}
-	for _, segment := range log.listSegments() {
+	segments, _ := log.listSegments() // The inventory names those of a hung disk.
+	for _, segment := range segments {
 		log.lastNanos, log.inheritedSegmentNanos = segment.firstNanos, segment.firstNanos
 	}
 	if err := log.RepairMirror(); err != nil {
@@ -89,7 +97,7 @@ func Open(stateDirectories []string, checkOwner func(stateDirectory string) erro
 	return log
 }
 
-// RepairMirror copies to each disk the segments that it lacks, and saves the inventory. The log's owner
+// RepairMirror copies to each disk the files that it lacks, and saves the inventory. The log's owner
 // calls it every few seconds, from one goroutine.
 func (l *Log) RepairMirror() error {
 	l.writeMutex.Lock()
@@ -110,51 +118,46 @@ func (l *Log) RepairMirror() error {
 	l.writeMutex.Unlock()
 
 	var closedFiles []mirrorlog.File
-	for _, segment := range l.listSegments() {
+	segments, _ := l.listSegments() // ExtendCopies reports a hung disk.
+	for _, segment := range segments {
 		if segment.firstNanos < firstOpenNanos && len(segment.Copies) > 0 {
 			l.inventory.raiseSize(segment.Name, 0)
 			closedFiles = append(closedFiles, segment.File)
 		}
 	}
+	// A disk gets the retractions first, so that it never has only their records.
+	smallFileErr := errors.Join(l.mergeRetractions(), l.changes.ExtendCopies(l.changes.ListFiles()))
 	err := l.mirror.ExtendCopies(closedFiles)
 	l.hasFailingDisk = err != nil
-	return errors.Join(err, l.inventory.saveChanges())
+	l.markDecided()
+	return errors.Join(err, smallFileErr, l.inventory.saveChanges())
 }
 
 // SetClock, called before the first Append, replaces the machine's clock.
 func (l *Log) SetClock(getUnixNanos func() int64) { l.getUnixNanos = getUnixNanos }
 
-// Append sets the time of record and stores it durably.
+// Append sets the time of record and stores it durably. If no other site acknowledges that, it retracts the record.
 func (l *Log) Append(record *pb.AuditRecord) error {
-	joined, err := l.addToBatch(record, func() {})
-	if err != nil {
-		return err
-	}
-	return l.storeBatch(joined)
+	added := l.addToBatch(record)
+	added.storeRecord()
+	return added.Confirm()
 }
 
-// addToBatch sets the time of record, and calls reportTime before any scan can find it.
-func (l *Log) addToBatch(record *pb.AuditRecord, reportTime func()) (_ *batch, err error) {
+// addToBatch sets the time of record, and hides it before any scan can find it.
+func (l *Log) addToBatch(record *pb.AuditRecord) *Provisional {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.lastNanos = max(l.lastNanos+1, l.getUnixNanos())
 	record.TimeNs = l.lastNanos
-	reportTime()
+	l.hidden.hideRecord(record.TimeNs)
 	if l.pending == nil {
 		next := &batch{firstNanos: record.TimeNs}
 		next.writeOnce = sync.OnceValue(func() error { return l.writeBatch(next) })
 		l.pending = next
 	}
-	l.pending.data, err = appendRecord(l.pending.data, record)
-	return l.pending, err
-}
-
-// storeBatch returns once records are durable, and another site knows that.
-func (l *Log) storeBatch(records *batch) error {
-	if err := records.writeOnce(); err != nil {
-		return err
-	}
-	return l.marks.ReportAppend()
+	added := &Provisional{log: l, record: record, batch: l.pending, stored: make(chan struct{})}
+	l.pending.data, added.err = appendRecord(l.pending.data, record)
+	return added
 }
 
 // writeBatch stores the pending batch, which accepts records until the previous one is durable.
@@ -210,5 +213,6 @@ func (l *Log) Close() {
 	defer l.writeMutex.Unlock()
 	l.closed = true
 	l.segment.Close()
+	l.markDecided()
 	_ = l.inventory.saveChanges() // The next Open adds the segments, though not their sizes.
 }

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"strings"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -21,7 +22,9 @@ type inventory struct {
 	// saveMutex orders the writes to state, and mutex guards the rest.
 	saveMutex, mutex sync.Mutex
 	sizes            map[string]uint64
-	isChanged        bool
+	// decidedBeforeNanos is that of pb.AuditInventory.
+	decidedBeforeNanos map[string]int64
+	isChanged          bool
 	// currentName is the segment of the latest append.
 	currentName string
 }
@@ -35,7 +38,8 @@ func loadInventory(state *statedir.Store, logger *slog.Logger) *inventory {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Error("the inventory of the audit log is unreadable, so earlier losses of records are not known", "error", err)
 	}
-	result := &inventory{state: state, sizes: map[string]uint64{}}
+	result := &inventory{state: state, sizes: map[string]uint64{}, decidedBeforeNanos: map[string]int64{}}
+	maps.Copy(result.decidedBeforeNanos, saved.GetDecidedBeforeNs())
 	maps.Copy(result.sizes, saved.GetSegmentSizes())
 	return result
 }
@@ -54,6 +58,23 @@ func (i *inventory) getSizes() map[string]uint64 {
 	return maps.Clone(i.sizes)
 }
 
+// markDecided sets decidedBeforeNanos for the segments after inheritedName.
+func (i *inventory) markDecided(inheritedName string, nanos int64) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	for name := range i.sizes {
+		if name > inheritedName && strings.HasSuffix(name, segmentSuffix) && i.decidedBeforeNanos[name] < nanos {
+			i.decidedBeforeNanos[name], i.isChanged = nanos, true
+		}
+	}
+}
+
+func (i *inventory) getDecidedBeforeNanos() map[string]int64 {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return maps.Clone(i.decidedBeforeNanos)
+}
+
 // setChanged returns the previous value.
 func (i *inventory) setChanged(isChanged bool) (wasChanged bool) {
 	i.mutex.Lock()
@@ -68,7 +89,7 @@ func (i *inventory) saveChanges() error {
 	if !i.setChanged(false) {
 		return nil
 	}
-	data, err := proto.Marshal(&pb.AuditInventory{SegmentSizes: i.getSizes()})
+	data, err := proto.Marshal(&pb.AuditInventory{SegmentSizes: i.getSizes(), DecidedBeforeNs: i.getDecidedBeforeNanos()})
 	if err == nil {
 		err = i.state.Write(inventoryName, data)
 	}

@@ -1,13 +1,13 @@
 package audit
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
-	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/mirrorlog"
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
@@ -20,15 +20,16 @@ const (
 )
 
 // Provisional is the record of a read that is not authorized yet. Its sync and its report to another site overlap the
-// round trip of that authorization. Exactly one of Confirm and Retract must be called. Until then Scan omits it, unless the
-// process has restarted.
+// round trip of that authorization. Exactly one of Confirm and Retract must be called. Until then Scan omits it. If the
+// process ends before the inventory has the decision, Scan reports the record with IsUnconfirmed.
 type Provisional struct {
 	log    *Log
 	record *pb.AuditRecord
 	batch  *batch
-	// err is valid once stored is closed.
-	stored chan struct{}
-	err    error
+	// err and isWritten are valid once stored is closed.
+	stored    chan struct{}
+	err       error
+	isWritten bool
 }
 
 // hiddenRecords has the records of this process that a running Scan must omit. It is safe for concurrent use.
@@ -41,20 +42,30 @@ type hiddenRecords struct {
 
 // AppendProvisional sets the time of record, and begins to store it. The caller must not modify it.
 func (l *Log) AppendProvisional(record *pb.AuditRecord) *Provisional {
-	joined, err := l.addToBatch(record, func() { l.hidden.hideRecord(record.TimeNs) })
-	p := &Provisional{log: l, record: record, batch: joined, stored: make(chan struct{})}
-	go func() {
-		defer close(p.stored)
-		if p.err = err; err == nil {
-			p.err = l.storeBatch(joined)
-		}
-	}()
+	record.IsUnconfirmed = true
+	p := l.addToBatch(record)
+	go p.storeRecord()
 	return p
+}
+
+// storeRecord returns once the record is durable, and another site knows that.
+func (p *Provisional) storeRecord() {
+	defer close(p.stored)
+	if p.err == nil {
+		p.err = p.batch.writeOnce()
+	}
+	if p.isWritten = p.err == nil; p.isWritten {
+		p.err = p.log.marks.ReportAppend()
+	}
 }
 
 // Confirm returns as Append does.
 func (p *Provisional) Confirm() error {
 	<-p.stored
+	if p.err != nil && p.isWritten {
+		p.Retract() // The caller refuses the request.
+		return p.err
+	}
 	p.log.hidden.mutex.Lock()
 	defer p.log.hidden.mutex.Unlock()
 	delete(p.log.hidden.isRetractionSaved, p.record.TimeNs)
@@ -64,14 +75,9 @@ func (p *Provisional) Confirm() error {
 // Retract removes the record from all scans.
 func (p *Provisional) Retract() {
 	_ = p.batch.writeOnce() // It selects the segment. A failed write may still have left the record there.
-	copyCount, err := p.log.retractions.ApplyToDisks(func(_ int, directory string) error {
-		// The first newline ends a torn line.
-		line := fmt.Appendf(nil, "\n%s\n", getRecordID(p.batch.segmentNanos, p.record))
-		_, err := mirrorlog.AppendToCopy(filepath.Join(directory, getDay(p.record)), mirrorlog.OpenOrCreate, line)
-		return err
-	})
+	copyCount, err := p.log.retractions.AppendLine(getDay(p.record), getRecordID(p.batch.segmentNanos, p.record))
 	if copyCount == 0 {
-		p.log.logger.Warn("after a restart, the audit log will show a read that was refused", "user", p.record.User, "error", err)
+		p.log.logger.Warn("after a restart, the audit log will show a refused read as unconfirmed", "user", p.record.User, "error", err)
 		return
 	}
 	hidden := &p.log.hidden
@@ -81,6 +87,37 @@ func (p *Provisional) Retract() {
 	if hidden.scanCount == 0 {
 		delete(hidden.isRetractionSaved, p.record.TimeNs)
 	}
+}
+
+// mergeRetractions gives each disk the retractions that it lacks. It reads only the files that have changed since its last call.
+func (l *Log) mergeRetractions() error {
+	isEqual := func(a, b mirrorlog.Copy) bool { return a.Path == b.Path && a.Size == b.Size }
+	for _, file := range l.retractions.ListFiles() {
+		if len(file.Copies) == l.diskCount && slices.EqualFunc(file.Copies, l.mergedRetractions[file.Name], isEqual) {
+			continue
+		}
+		delete(l.mergedRetractions, file.Name)
+		if err := l.retractions.MergeLines(file); err != nil {
+			return err
+		}
+		l.mergedRetractions[file.Name] = file.Copies
+	}
+	return nil
+}
+
+// markDecided tells the inventory which provisional records have been confirmed or durably retracted.
+func (l *Log) markDecided() {
+	l.mutex.Lock()
+	decidedBeforeNanos := l.lastNanos + 1
+	l.mutex.Unlock()
+	l.hidden.mutex.Lock()
+	for timeNanos, isSaved := range l.hidden.isRetractionSaved {
+		if !isSaved {
+			decidedBeforeNanos = min(decidedBeforeNanos, timeNanos)
+		}
+	}
+	l.hidden.mutex.Unlock()
+	l.inventory.markDecided(getSegmentName(l.inheritedSegmentNanos), decidedBeforeNanos)
 }
 
 func getDay(record *pb.AuditRecord) string {
@@ -123,6 +160,8 @@ type retractionFilter struct {
 	files     []mirrorlog.File
 	dayIndex  int64
 	recordIDs map[string]bool
+	// err is set once the retractions of a day were unreadable.
+	err error
 }
 
 // newRetractionFilter returns a filter whose close the caller must call.
@@ -145,11 +184,8 @@ func (f *retractionFilter) isOmitted(segmentNanos int64, record *pb.AuditRecord)
 }
 
 func (f *retractionFilter) loadFile(file mirrorlog.File) {
-	for _, stored := range file.Copies {
-		content := make([]byte, stored.Size)
-		size, _ := stored.ReadAt(content, 0) // An unreadable retraction only keeps its record.
-		for line := range bytes.SplitSeq(content[:size], []byte("\n")) {
-			f.recordIDs[string(line)] = true
-		}
+	var err error
+	if f.recordIDs, err = file.ReadLines(); err != nil {
+		f.err = errcode.New(errcode.Unavailable, "the list of refused reads of the day %s is unreadable: %w", file.Name, err)
 	}
 }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fedstore/fedstore/internal/base/diskguard"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/mirrorlog"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -36,13 +38,14 @@ type segment struct {
 	minSize uint64
 }
 
-// listSegments returns the segments of the inventory and of the readable disks, oldest first.
-func (l *Log) listSegments() (segments []segment) {
+// listSegments returns the segments of the inventory and of the readable disks, oldest first, and the errors of the hung disks.
+func (l *Log) listSegments() (segments []segment, hungErr error) {
 	sizes, files := l.inventory.getSizes(), map[string]mirrorlog.File{}
 	for name := range sizes {
 		files[name] = mirrorlog.File{Name: name}
 	}
-	for _, file := range l.mirror.ListFiles() {
+	storedFiles, hungErr := l.mirror.ListFilesAndHungDisks()
+	for _, file := range storedFiles {
 		files[file.Name] = file
 	}
 	for _, name := range slices.Sorted(maps.Keys(files)) {
@@ -51,7 +54,7 @@ func (l *Log) listSegments() (segments []segment) {
 			segments = append(segments, segment{files[name], nanos, sizes[name]})
 		}
 	}
-	return segments
+	return segments, hungErr
 }
 
 // appendRecord returns destination unchanged on failure.
@@ -66,42 +69,62 @@ func appendRecord(destination []byte, record *pb.AuditRecord) ([]byte, error) {
 	return destination, nil
 }
 
+// readRecords visits the records of s, and returns an error if some are damaged or missing.
+func (s segment) readRecords(visit func(*pb.AuditRecord) bool) error {
+	var decodeErr error
+	var size uint64
+	isStopped := false
+	readErr := segmentFormat.ReadFile(s.File, func(payload []byte) bool {
+		record := &pb.AuditRecord{}
+		size += uint64(mirrorlog.GetRecordSize(payload))
+		decodeErr = proto.Unmarshal(payload, record)
+		isStopped = decodeErr != nil || !visit(record)
+		return !isStopped
+	})
+	if readErr == nil && !isStopped && (len(s.Copies) == 0 || size < s.minSize) {
+		return fmt.Errorf("%d disks have it, with %d of at least %d bytes of records", len(s.Copies), size, s.minSize)
+	}
+	return cmp.Or(readErr, decodeErr)
+}
+
 // Scan calls visit for each record from sinceNanos on, oldest first. If records are missing or damaged
 // on every disk, Scan visits the others and then returns errcode.Corrupt, or errcode.Unavailable if it cannot know.
 func (l *Log) Scan(sinceNanos int64, visit func(*pb.AuditRecord) error) error {
-	damageErr := l.marks.LoadAllSizes()
-	segments := l.listSegments()
-	expiredCount := l.countExpiredSegments(segments)
+	unavailableErr, decidedBeforeNanos := l.marks.LoadAllSizes(), l.inventory.getDecidedBeforeNanos()
+	segments, hungErr := l.listSegments()
+	expiredCount, changeFiles := l.countExpiredSegments(segments), l.listChangeFiles()
 	retractions, closeFilter := l.newRetractionFilter()
 	defer closeFilter()
+	var damageErr, visitErr error
 	for i, segment := range segments {
 		if i+1 < len(segments) && segments[i+1].firstNanos <= sinceNanos {
 			continue
 		}
-		var decodeErr, visitErr error
-		var size uint64
-		readErr := segmentFormat.ReadFile(segment.File, func(payload []byte) bool {
-			record := &pb.AuditRecord{}
-			size += uint64(mirrorlog.GetRecordSize(payload))
-			decodeErr = proto.Unmarshal(payload, record)
-			if decodeErr == nil && record.TimeNs >= sinceNanos && !retractions.isOmitted(segment.firstNanos, record) {
+		visitRecord := func(record *pb.AuditRecord) bool {
+			if record.TimeNs >= sinceNanos && !retractions.isOmitted(segment.firstNanos, record) {
+				record.IsUnconfirmed = record.IsUnconfirmed && segment.firstNanos <= l.inheritedSegmentNanos &&
+					record.TimeNs >= decidedBeforeNanos[segment.Name]
 				visitErr = visit(record)
 			}
-			return decodeErr == nil && visitErr == nil
-		})
-		if visitErr != nil {
+			return visitErr == nil
+		}
+		err := segment.readRecords(visitRecord)
+		var changeErr error
+		if changes, hasChanges := changeFiles[segment.Name]; hasChanges && len(segment.Copies) == 0 {
+			changeErr = changes.readRecords(visitRecord)
+		}
+		switch {
+		case visitErr != nil:
 			return visitErr
-		}
-		err := cmp.Or(readErr, decodeErr)
-		if err == nil && (len(segment.Copies) == 0 || size < segment.minSize) {
-			err = fmt.Errorf("%d disks have it, with %d of at least %d bytes of records", len(segment.Copies), size, segment.minSize)
-		}
-		if len(segment.Copies) == 0 && i < expiredCount {
+		case err == nil:
+		case len(segment.Copies) == 0 && i < expiredCount && changeErr == nil:
 			damageErr = newExpiryError(segments[i+1])
-		} else if err != nil {
+		case hungErr != nil || errors.Is(err, diskguard.ErrHung):
+			unavailableErr = errcode.New(errcode.Unavailable, "read audit segment %s: %w", segment.Name, cmp.Or(hungErr, err))
+		default:
 			damageErr = errcode.New(errcode.Corrupt, "audit segment %s, which begins at %s, is lost, damaged or archived: %w",
-				segment.Name, time.Unix(0, segment.firstNanos).UTC().Format(time.RFC3339), err)
+				segment.Name, time.Unix(0, segment.firstNanos).UTC().Format(time.RFC3339), cmp.Or(changeErr, err))
 		}
 	}
-	return damageErr
+	return cmp.Or(damageErr, unavailableErr, retractions.err)
 }
