@@ -43,9 +43,3 @@ That corrects only the exit code. Its cancellation races with its deletions, and
 The timeout of 2 minutes for a reader that pauses protected the gateway's buffers. It now applies only when another download waits for
 them. A sign-in is one call of an unidentified caller, and gRPC closed its connection after 140 s; the grace period now covers the
 15 minutes. Unary polling would have needed state in the gateway, and would not have helped clients of 6960906.
-
-## Processes with different keys
-
-This stays open. A first range from a new key is the same request whether it continues another process's download or begins a new one.
-A key that `s3 profile` caches would join the processes of one job, but also the runs of a recurring sync, whose changed objects would then get 412.
-A credential process ends at once, so it cannot tell when a job has ended. Neither variant was built.

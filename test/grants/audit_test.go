@@ -83,3 +83,15 @@ func checkAuditOfManyPaths(s *study) {
 	s.requireReaders(s.collection+":"+paths[599], second)
 	s.requireReaders(s.collection + ":" + paths[600])
 }
+
+func checkAuditOfCollectionNamedGroup(s *study) {
+	s.publishFiles("lab/a", "other/a")
+	s.runAsOwner("group", "create", "lab")
+	s.runAsOwner("grant", s.collection, sim.GetUser(second))
+	s.RunAsUser(s.t, second, "fetch", s.collection+":", s.t.TempDir())
+	for _, target := range []string{"group:other", "group:lab/", "group:lab/a", "group:"} {
+		s.requireReaders(target, second)
+	}
+	s.RequireExit(s.t, 2, s.GetUserProfile(owner), "audit", "group:lab")
+	require.Contains(s.t, string(s.runAsOwner("audit", "group:lab", "--group").Stdout), "create")
+}

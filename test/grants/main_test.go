@@ -33,6 +33,7 @@ func TestSharing(t *testing.T) {
 	}{
 		{"change", checkGrantChanges}, {"namesake", checkRevocationOfNamesake}, {"fence", checkGrantsDuringRevocations},
 		{"readers", checkAuditOfReaders}, {"paths", checkAuditOfManyPaths}, {"lists", checkPipedLists},
+		{"group", checkAuditOfCollectionNamedGroup},
 		{"profile", checkReadOnlyProfile}, // It restarts a gateway, so it is last.
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -170,6 +170,7 @@ type auditJSON struct {
 	Role             string   `json:"role,omitempty"`
 	Expires          string   `json:"expires,omitempty"`
 	Site             string   `json:"site,omitempty"`
+	IsUnconfirmed    bool     `json:"unconfirmed,omitempty"`
 }
 
 // auditPrinter prints audit records. Every node that serves a part of a read records it, so the text
@@ -186,7 +187,7 @@ func (p *auditPrinter) printRecord(record client.AuditRecord) error {
 		Time: command.FormatTime(record.Time), User: record.User, Action: record.Action, Paths: append([]string{}, record.Paths...),
 		OmittedPathCount: record.OmittedPathCount, TargetUser: record.TargetUser, Role: record.Role, Site: record.Site, Name: record.Name,
 		Tag:     record.Tag,
-		Expires: command.FormatTime(record.Expiry),
+		Expires: command.FormatTime(record.Expiry), IsUnconfirmed: record.IsUnconfirmed,
 	}
 	if slices.ContainsFunc(record.Paths, func(path string) bool { return command.GetPathHex(path) != "" }) {
 		for _, path := range record.Paths {
@@ -209,6 +210,9 @@ func (p *auditPrinter) printRecord(record client.AuditRecord) error {
 	if record.Name != p.name {
 		subject = strings.TrimSpace(subject + " in project " + record.Name)
 	}
+	if record.IsUnconfirmed {
+		subject += " (unconfirmed: its core stopped, and may have refused it)"
+	}
 	text := fmt.Sprintf("%s  %-20s  %-14s  %s", record.Time.UTC().Format(time.RFC3339), cmp.Or(record.User, "-"), record.Action, subject)
 	if p.printedLines == nil || record.Time.Unix() != p.second {
 		p.second, p.printedLines = record.Time.Unix(), map[string]bool{}
@@ -220,26 +224,49 @@ func (p *auditPrinter) printRecord(record client.AuditRecord) error {
 	return p.PrintResult(value, names.EscapeText(strings.TrimSpace(text)))
 }
 
+// parseAuditTarget takes group:NAME for a group, unless the user has a collection or project with the name "group".
+func parseAuditTarget(ctx context.Context, user *client.Client, argument string, isGroup bool) (client.Target, error) {
+	if isGroup {
+		return client.Target{Name: names.JoinGroupName(argument)}, nil
+	}
+	name, path, _ := strings.Cut(argument, ":")
+	target, parseErr := client.ParseTarget(name + ":" + path)
+	if !names.IsGroup(argument) || names.ValidateOwnedName(argument) != nil {
+		return target, parseErr
+	}
+	// A refusal is confirmed by a majority, so a name that was just created counts.
+	_, _, err := user.Stat(ctx, client.Target{Name: name})
+	if errcode.IsRefusal(err) {
+		return client.Target{Name: argument}, nil
+	} else if err != nil {
+		return target, err
+	}
+	groups, err := user.ListGroups(ctx)
+	if slices.ContainsFunc(groups, func(group client.Group) bool { return group.Name == argument }) {
+		return target, errcode.New(errcode.Invalid, "%q is both a group and a path in %q: use '%s/' for the path, or --group for the group",
+			argument, name, argument)
+	}
+	return target, cmp.Or(parseErr, err)
+}
+
 func (c commands) newAuditCommand() *cobra.Command {
 	var since time.Time
+	var isGroup bool
 	audit := c.newCommand("audit NAME[:PATH]",
 		"Show grants, revocations, authorized reads and changes of durable copies", cobra.ExactArgs(1),
 		func(ctx context.Context, user *client.Client, arguments []string) error {
-			name, path, _ := strings.Cut(arguments[0], ":")
-			target, err := client.ParseTarget(name + ":" + path)
-			if names.IsGroup(arguments[0]) {
-				name, target, err = arguments[0], client.Target{Name: arguments[0]}, nil
-			}
+			target, err := parseAuditTarget(ctx, user, arguments[0], isGroup)
 			if err != nil {
 				return err
 			}
 			unreachableSites, err := user.ReadPathAudit(ctx, target, since,
-				(&auditPrinter{commands: c, name: name}).printRecord)
+				(&auditPrinter{commands: c, name: target.Name}).printRecord)
 			if err == nil && len(unreachableSites) > 0 {
 				return errcode.New(errcode.Unavailable, "the reads authorized at these unreachable sites are missing: %s", strings.Join(unreachableSites, ", "))
 			}
 			return err
 		})
 	audit.Flags().Var((*command.Time)(&since), "since", "omit records before this time")
+	audit.Flags().BoolVar(&isGroup, "group", false, "take group:NAME for a group, although it is also a path")
 	return audit
 }

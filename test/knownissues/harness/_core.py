@@ -1,9 +1,7 @@
 """Queries and commands that the scripts of this directory share."""
 
-import contextlib
 import json
 import os
-import subprocess
 import sys
 import urllib.error
 import urllib.request
@@ -58,30 +56,6 @@ def enter_mount_namespace() -> None:
     if not os.environ.get("REPRODUCTION_HAS_MOUNT_NAMESPACE"):
         environment = {**os.environ, "REPRODUCTION_HAS_MOUNT_NAMESPACE": "1"}
         os.execvpe("unshare", ["unshare", "--mount", "--propagation", "private", sys.executable, "-u", "-B", *sys.argv], environment)
-
-
-@contextlib.contextmanager
-def serve_metadata_disks(federation: Federation, site: str) -> Any:
-    """Restart site with both metadata disks behind bindfs, and yield those processes. SIGSTOP makes their disks hang."""
-    federation.inject_fault("kill", site)
-    mount_points, servers = [federation.get_site_directory(site) / name for name in ("metadata1", "metadata2")], []
-    try:
-        for mount_point in mount_points:
-            backing_directory = federation.work_directory / f"{site}-{mount_point.name}"
-            mount_point.rename(backing_directory)
-            mount_point.mkdir()
-            servers.append(subprocess.Popen(["bindfs", "-f", "--multithreaded", "--no-allow-other", backing_directory, mount_point]))
-            if not wait_until(mount_point.is_mount, 20, 0.1):
-                raise RuntimeError(f"bindfs did not mount {mount_point} within 20 s")
-        federation.inject_fault("start", site)
-        yield servers
-    finally:
-        for server in servers:
-            server.kill()
-            server.wait()
-        federation.run_command("sim", "fault", "--dir", federation.sim_directory, "kill", site, check=False)
-        for mount_point in mount_points:
-            subprocess.run(["umount", "--lazy", mount_point], check=False)
 
 
 def wait_for_voters(federation: Federation, sites: list[str], timeout_seconds: float = 90) -> Any:

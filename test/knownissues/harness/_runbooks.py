@@ -9,7 +9,6 @@ import re
 import shutil
 import subprocess
 import sys
-import urllib.request
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
@@ -104,24 +103,3 @@ def list_users_with_disks(federation: Federation, site: str, disk_paths: list[Pa
     federation.run_command("--profile", profile, "site", "create-admin", "--config", config_path, check=False)
     listing = federation.run_command("--profile", profile, "user", "list", check=False)
     return None if listing.returncode else listing.stdout
-
-
-def is_state_directory_failing(federation: Federation, site: str, port: int) -> bool:
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    lines = opener.open(f"http://{federation.sites[site]['host']}:{port}/metrics", timeout=30).read().decode().splitlines()
-    return any(line.startswith("fedstore_state_directory_failing") and not line.endswith(" 0") for line in lines)
-
-
-def replace_metadata_disk(federation: Federation, site: str, name: str, stack: contextlib.ExitStack) -> None:
-    """Mount an empty disk at the path of the metadata disk name, and wait as docs/operations/runbooks.md says."""
-    path = federation.get_site_directory(site) / name
-    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={512 * MIB},mode=0700", "tmpfs", path], check=True)
-    stack.callback(subprocess.call, ["umount", "--lazy", path])
-
-    def is_rebuilt() -> bool:
-        lines = federation.read_log(f"{site}-core").splitlines()
-        has_mirror = any("rebuilt the metadata mirror" in line and str(path) in line for line in lines)
-        has_states = all((path / role / "state").is_dir() for role in ("core", "gateway", "store"))
-        return has_mirror and has_states and not any(is_state_directory_failing(federation, site, port) for port in (7410, 7411, 7412))
-
-    require(wait_until(is_rebuilt, 100), f"the nodes did not copy their state to {path}")

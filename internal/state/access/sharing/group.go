@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // A group is a name of its own kind, and its members are its owner and its grants. So memberships expire, are fenced,
@@ -64,6 +65,10 @@ func (m *mutation) deleteGroup() (*pb.SharingResult, error) {
 	grantedNames := makeUserKey(getGroupHolder(access.GetID()), "")
 	err = cmp.Or(err, m.releaseName(access), m.tx.Delete(makeKey(tableGroup, access.GetID())),
 		m.tx.DeleteRange(grantedNames, kv.GetPrefixEnd(grantedNames)), m.endInvalidGuests(access, m.command.User))
+	if err == nil && m.entry.Version >= version.V5 {
+		record := &pb.AuditRecord{TimeNs: m.entry.TimeNanos, User: m.command.User, Action: "delete-group", TargetUser: access.Name}
+		err = kv.SetMessage(m.tx, makeGroupDeletionKey(access.Name, m.entry.Index), record)
+	}
 	for i := 0; i < len(members) && err == nil; i++ {
 		err = m.endInvalidGuests(access, members[i].User)
 	}

@@ -11,14 +11,19 @@ import (
 
 // ScanHistory visits the changes of the collection or project with id, oldest first. A removal has all its paths.
 func ScanHistory(reader kv.Reader, id uint64, visit func(*pb.AuditRecord) error) error {
+	return scanIndexedHistory(reader, id, func(_ uint64, record *pb.AuditRecord) error { return visit(record) })
+}
+
+func scanIndexedHistory(reader kv.Reader, id uint64, visit func(logIndex uint64, record *pb.AuditRecord) error) error {
 	var removalVersion uint64
-	return kv.ScanPrefix(reader, makeKey(tableHistory, id), func(key, value []byte) error {
-		record := &pb.AuditRecord{}
+	prefix := makeKey(tableHistory, id)
+	return kv.ScanPrefix(reader, prefix, func(key, value []byte) error {
+		record, logIndex := &pb.AuditRecord{}, binary.BigEndian.Uint64(key[len(prefix):])
 		if err := decodeValue(key, value, record); err != nil {
 			return err
 		}
 		if record.Action != "remove" || record.ProjectVersion != 0 && record.OmittedPathCount == 0 {
-			return visit(record)
+			return visit(logIndex, record)
 		}
 		var removals []*pb.ProjectItemChange_Removal
 		var err error
@@ -34,7 +39,7 @@ func ScanHistory(reader kv.Reader, id uint64, visit func(*pb.AuditRecord) error)
 		if err := cmp.Or(err, appendOmittedPaths(reader, record, removals)); err != nil {
 			return err
 		}
-		return visit(record)
+		return visit(logIndex, record)
 	})
 }
 

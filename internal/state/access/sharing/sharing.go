@@ -53,6 +53,7 @@ const (
 	tableDescriptionIndex = 'J' // empty -> log index of the last change of tableDescription
 	tableDeletedProject   = 'N' // name -> ID of the last deleted project that had it
 	tableGroup            = 'G' // group ID -> UserGroup
+	tableGroupDeletion    = 'H' // group:NAME, 0x00, log index -> AuditRecord, from federation version 5 on
 	tableGuest            = 'V' // guest:ID -> project ID, also after the guest has ended
 	tableGuestPolicy      = 'P' // collection ID, or 0 and a site -> GuestPolicy as one byte
 	tableTransferRequest  = 'R' // collection ID -> AuditRecord

@@ -73,6 +73,17 @@ func (v View) scanWithdrawals(reader kv.Reader, visit func(version uint64, withd
 	})
 }
 
+// HasWithdrawal reports whether a withdrawal from v names path or one of its ancestors.
+func (v View) HasWithdrawal(reader kv.Reader, collectionID uint64, path []byte) (isWithdrawn bool, _ error) {
+	err := v.scanWithdrawals(reader, func(_ uint64, withdrawal *pb.ProjectWithdrawal) error {
+		isWithdrawn = isWithdrawn || slices.ContainsFunc(withdrawal.Removals, func(removal *pb.ProjectItemChange_Removal) bool {
+			return removal.CollectionId == collectionID && names.IsWithin(path, removal.Path)
+		})
+		return nil
+	})
+	return isWithdrawn, err
+}
+
 func (v View) scanWithdrawalsOfAllTags(reader kv.Reader, visit func(version uint64, withdrawal *pb.ProjectWithdrawal) error) error {
 	if v.HoldVersion <= v.ItemVersion {
 		return nil

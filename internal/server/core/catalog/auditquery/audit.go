@@ -261,6 +261,9 @@ func readAudit(ctx context.Context, r *view.Request, message *pb.ReadAuditReques
 		if err := filter.loadChanges(ctx, pager.sendIfDue); err != nil {
 			return err
 		}
+		if err := filter.loadFormerHashes(ctx); err != nil {
+			return err
+		}
 	}
 	siteMessage := &pb.ReadAuditRequest{Name: message.Name, SinceNs: message.SinceNs, Path: message.Path}
 	sources, err := mergeAuditLogs(ctx, r.Core, historyIDs, siteMessage, func(record *pb.AuditRecord) error {
@@ -320,7 +323,7 @@ func mergeAuditLogs(
 }
 
 func scanHistory(core *view.Core, id uint64, message *pb.ReadAuditRequest, visit func(*pb.AuditRecord) error) error {
-	return sharing.ScanHistory(core.Replica.GetReader(raftgroup.Access), id, func(record *pb.AuditRecord) error {
+	return sharing.ScanHistoryWithGroupDeletions(core.Replica.GetReader(raftgroup.Access), id, func(record *pb.AuditRecord) error {
 		if record.TimeNs < message.SinceNs {
 			return nil
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/listing"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
@@ -42,6 +43,12 @@ type auditFilter struct {
 
 	// changes holds, by project, the additions and removals that concern path, oldest first.
 	changes map[string][]*pathChange
+	// tagVersions holds the project versions that created each tag, in ascending order.
+	tagVersions map[projectTag][]uint64
+	// isWithdrawn holds whether path has been withdrawn from a view.
+	isWithdrawn map[sharing.View]bool
+	// formerPaths are, in the audit of a project, those that overlap path and were removed or updated.
+	formerPaths map[string]bool
 	// visibilities is loaded on first use.
 	visibilities []*sharing.Visibility
 	// orphans holds the results of loadOrphans by project ID.
@@ -101,11 +108,16 @@ func (f *auditFilter) hasOverlappingPath(record *pb.AuditRecord) bool {
 
 // loadChanges sets f.changes from the histories, and from the further paths of stages in the sites' logs.
 func (f *auditFilter) loadChanges(ctx context.Context, reportProgress func() error) error {
-	f.changes = map[string][]*pathChange{}
+	f.changes, f.formerPaths = map[string][]*pathChange{}, map[string]bool{}
+	f.tagVersions, f.isWithdrawn = map[projectTag][]uint64{}, map[sharing.View]bool{}
 	undecided := map[uint64]*pathChange{}
 	for _, id := range f.historyIDs {
 		var previousVersion uint64
 		err := sharing.ScanHistory(f.Replica.GetReader(raftgroup.Access), id, func(record *pb.AuditRecord) error {
+			if tag := (projectTag{id, record.Tag}); record.Action == "tag" {
+				f.tagVersions[tag] = append(f.tagVersions[tag], record.ProjectVersion)
+			}
+			f.addFormerPaths(record)
 			change := f.toPathChange(record, previousVersion)
 			previousVersion = max(previousVersion, record.ProjectVersion)
 			if change != nil {
@@ -133,8 +145,12 @@ func (f *auditFilter) loadChanges(ctx context.Context, reportProgress func() err
 		}
 		return reportProgress()
 	})
-	// The record with the path may be among the lost or expired ones.
-	if slices.ContainsFunc(sources, func(source *auditSource) bool { return errcode.Get(source.err) == errcode.Corrupt }) {
+	// The record with the path may be among the lost or expired ones, or at a lost site.
+	isIncomplete := func(source *auditSource) bool {
+		site := membership.FindSite(f.Runtime.Trust.GetRegistry(), source.site)
+		return errcode.Get(source.err) == errcode.Corrupt || site.GetState() == pb.SiteState_SITE_STATE_LOST
+	}
+	if slices.ContainsFunc(sources, isIncomplete) {
 		for _, change := range undecided {
 			change.isUnrelated = false
 		}
@@ -327,6 +343,11 @@ func (f *auditFilter) filterRecord(record *pb.AuditRecord, visit func(*pb.AuditR
 		}
 		// A seed whose files are unknown may open this content under a path of any project.
 		isRelevant = isRelevant || f.mayHaveDuplicate && len(record.StripeIds) > 0
+	case record.Action == "fetch" && record.Tag != "" && len(f.path) > 0 && !isHistoryLost:
+		var err error
+		if isRelevant, err = f.mayTagServePath(record); err != nil {
+			return err
+		}
 	case record.Action == "fetch" && record.IsProject && len(f.path) > 0:
 		isRelevant = isHistoryLost || f.mayHoldPath(record.Name, record.ProjectVersion)
 	}

@@ -36,24 +36,21 @@ func sendFetchPages(ctx context.Context, r *view.Request, message *pb.ResolveFet
 	listQuery.IncludeParents, listQuery.selectedPaths = message.IncludeParentDirectories, message.SelectedPaths
 	listQuery.Version, listQuery.SnapshotID, listQuery.includesCopyState = message.Version, message.SnapshotId, message.IncludesCopyState
 	listQuery.requiresScannedIndex = message.RequiresScannedIndex
-	isAudited, lowestKeyID := false, uint64(math.MaxUint64)
+	recorder, lowestKeyID := &fetchRecorder{request: r, message: message}, uint64(math.MaxUint64)
 	return ScanPages(ctx, r, message.Name, &pb.Consistency{Linearizable: true}, listQuery, func(resolved *view.Resolution, _ []raftgroup.ID, result *Page) error {
 		if message.RequiresRegularFile && len(result.Entries) > 0 && !isRegularFileAt(result.Entries[0], message.Path) {
 			first := &pb.Entry{Path: result.Entries[0].Path, File: result.Entries[0].File, Failure: result.Entries[0].Failure}
 			return cmp.Or(send(&pb.FetchPage{Version: listQuery.Version, Entries: []*pb.Entry{first}}),
 				errcode.New(errcode.Invalid, "%q in %q is not a regular file", message.Path, message.Name))
 		}
-		if !isAudited {
-			if err := r.RecordRead(resolved, &pb.AuditRecord{Action: "fetch", Paths: getFetchedPaths(resolved, message)}); err != nil {
-				return err
-			}
-			isAudited = true
+		if !message.ChecksUnstable {
+			refuseUnstableEntries(result.Entries)
+		}
+		if err := recorder.recordEntries(resolved, result.Entries); err != nil {
+			return err
 		}
 		if err := loadBlobs(r.Replica.GetReader(raftgroup.Durability), result.Entries); err != nil {
 			return err
-		}
-		if !message.ChecksUnstable {
-			refuseUnstableEntries(result.Entries)
 		}
 		for entries := range splitByManifests(result.Entries) {
 			fetchPage, err := buildFetchPage(r.Core, resolved, entries)
@@ -105,20 +102,6 @@ func splitByManifests(entries []*pb.Entry) iter.Seq[[]*pb.Entry] {
 		}
 		yield(entries[startIndex:])
 	}
-}
-
-// getFetchedPaths names each collection of a whole project, so that its owner sees the fetch.
-func getFetchedPaths(resolved *view.Resolution, message *pb.ResolveFetchRequest) (paths [][]byte) {
-	requestedPaths := message.SelectedPaths
-	if len(requestedPaths) == 0 {
-		requestedPaths = [][]byte{message.Path}
-	}
-	for _, path := range requestedPaths {
-		for _, collection := range resolved.SelectCollections(path) {
-			paths = append(paths, resolved.ToNamePath(collection, resolved.ToCollectionPath(path)))
-		}
-	}
-	return paths
 }
 
 // addKeyEpochs adds the epochs of the keys of page. A client of version 1 uses that of lowestKeyID for
