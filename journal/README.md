@@ -124,6 +124,7 @@ names a Go test. The scripts of open bugs are in `test/knownissues`; those of la
 - [Scenarios for late commands and departures](decisions/campaign-scenarios.md)
 - [Scheduling repairs](decisions/repair-scheduling.md)
 - [Self-verifying blocks, and a relay that does not terminate TLS](decisions/block-proofs-and-relay.md)
+- [Sessions of many small jobs](decisions/sessions-of-small-jobs.md)
 - [Snapshots over loose copies](decisions/snapshots.md)
 - [Splitting `durabilityservice`](decisions/durabilityservice_packages.md)
 - [Splitting the state machine of `durability`](decisions/durability-packages.md)
