@@ -16,6 +16,9 @@ const (
 	// since fragments would only displace other downloads. All origins may be slow, so it is at least the declared share
 	// divided by maxRateDivisor.
 	busyRateDivisor, maxRateDivisor = 3, 30
+	// A link that is slower than declared only looks idle. Below maxShortWeight bytes, a read that finds this out by adding
+	// fragments loses much of its size in aborted requests, so it takes a shared link for busy.
+	maxShortWeight = 32 << 20
 )
 
 // Admission divides the link of the reader's site among its processes. *downloadclient.Client documents the methods.
@@ -47,13 +50,13 @@ func (e *Engine) getLinkStatus() *pb.DownloadStatus {
 	return nil
 }
 
-// getExpectedRate returns the bytes per second that an origin must deliver on a link of linkRate, or else be slow.
-func (e *Engine) getExpectedRate(linkRate float64) float64 {
+// getExpectedRate returns the bytes per second below which an origin with weight bytes left is slow, on a link of linkRate.
+func (e *Engine) getExpectedRate(linkRate float64, weight int64) float64 {
 	status := e.getLinkStatus()
 	if status == nil {
 		return linkRate
 	}
-	if measuredRate := float64(status.BytesPerSecond); status.HasWaitingDownloads || measuredRate > linkRate/2 {
+	if measuredRate := float64(status.BytesPerSecond); status.HasWaitingDownloads || measuredRate > linkRate/2 || weight < maxShortWeight {
 		linkRate = max(measuredRate/busyRateDivisor, linkRate/maxRateDivisor)
 	}
 	return linkRate / float64(status.DownloadCount)

@@ -150,7 +150,7 @@ func (s *scheduler) getLinkRates() (reader, origin float64) {
 	if s.siteCount > 2 {
 		origin /= float64(s.siteCount)
 	}
-	return s.engine.getExpectedRate(reader), origin
+	return s.engine.getExpectedRate(reader, s.sumOriginWeights()), origin
 }
 
 func (s *scheduler) reportSiteCount(siteCount int) {
@@ -179,9 +179,16 @@ func (s *scheduler) getOriginRate() float64 {
 	return declaredRate
 }
 
-func (s *scheduler) getLoads() (origin, copies sourceLoad) {
+func (s *scheduler) sumOriginWeights() (weight int64) {
 	for _, queue := range s.queues {
-		origin.weight += float64(queue.pendingWeight + queue.sumRequestWeights())
+		weight += queue.pendingWeight + queue.sumRequestWeights()
+	}
+	return weight
+}
+
+func (s *scheduler) getLoads() (origin, copies sourceLoad) {
+	origin.weight = float64(s.sumOriginWeights())
+	for _, queue := range s.queues {
 		for _, read := range queue.reads {
 			copies.weight += read.getRemainingWeight()
 		}
