@@ -95,11 +95,11 @@ func (j *job) waitForAdmission(sourceSite string, needsLink func(*file) bool) {
 	if j.rangeEndBlock > 0 {
 		size = (j.rangeEndBlock - j.files[0].firstBlock) * content.BlockSize
 	}
-	// A transfer that has paused, as for a slow writer, does not queue again.
+	// A transfer that has paused, for a slow writer or a failed source, does not queue again.
 	demand := downloadclient.Demand{Size: size, SourceSite: sourceSite, SkipsWait: j.isInteractive || j.wasAdmitted.Load()}
 	var admitted <-chan struct{}
 	admitted, j.releaseLink = j.admission.AddDemand(demand)
-	for j.ctx.Err() == nil {
+	for !demand.SkipsWait && j.ctx.Err() == nil {
 		j.progress.ReportProgress()
 		select {
 		case <-admitted:

@@ -57,7 +57,6 @@ func (j *job) fetchFiles(ctx context.Context) {
 	var stop context.CancelFunc
 	j.ctx, stop = j.progress.Watch(ctx, j.timeout)
 	defer stop()
-	defer j.releaseAdmission()
 	// A source can send bytes in every pass and still never complete a block.
 	var advanceTime time.Time
 	for passIndex := 0; ; passIndex++ {
@@ -65,6 +64,7 @@ func (j *job) fetchFiles(ctx context.Context) {
 		j.readOrigins(passIndex)
 		j.admitFragmentPhase()
 		j.readStripes()
+		j.releaseAdmission()
 		if j.hasAdvanced.Swap(false) || passIndex == 0 {
 			advanceTime, j.denialRetryCount = time.Now(), 0
 		}

@@ -215,6 +215,8 @@ func (s *scheduler) isOriginSlow() bool {
 		return false
 	case s.origin.hasSamples(maxSampleCount) && s.origin.sumSamples(maxSampleCount).getLinkRate() < slowLinkShare*linkRate:
 		return recent.getLinkRate() < slowLinkShare*linkRate
+	case s.engine.getLinkStatus() != nil:
+		return false // Losses on a busy link stall a response for longer than minSampleCount.
 	}
 	isInSlowStart := !s.origin.hasSamples(2*minSampleCount) && s.origin.getRate(minSampleCount/2) > 1.2*rate
 	return recent.getLinkRate() < verySlowLinkShare*linkRate && !isInSlowStart

@@ -101,8 +101,11 @@ type DownloadStatus struct {
 	// What all downloads of the site have recently received together.
 	BytesPerSecond      uint64 `protobuf:"varint,3,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
 	HasWaitingDownloads bool   `protobuf:"varint,4,opt,name=has_waiting_downloads,json=hasWaitingDownloads,proto3" json:"has_waiting_downloads,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// A download's sources start at the declared rate of the link divided by this. It exceeds download_count if the link seems
+	// slower than declared.
+	RateDivisor   uint32 `protobuf:"varint,5,opt,name=rate_divisor,json=rateDivisor,proto3" json:"rate_divisor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DownloadStatus) Reset() {
@@ -163,6 +166,13 @@ func (x *DownloadStatus) GetHasWaitingDownloads() bool {
 	return false
 }
 
+func (x *DownloadStatus) GetRateDivisor() uint32 {
+	if x != nil {
+		return x.RateDivisor
+	}
+	return 0
+}
+
 var File_fedstore_v1_downloads_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_downloads_proto_rawDesc = "" +
@@ -174,13 +184,14 @@ const file_fedstore_v1_downloads_proto_rawDesc = "" +
 	"sourceSite\x12#\n" +
 	"\rreceived_size\x18\x03 \x01(\x04R\freceivedSize\x12\x1d\n" +
 	"\n" +
-	"is_running\x18\x04 \x01(\bR\tisRunning\"\xb6\x01\n" +
+	"is_running\x18\x04 \x01(\bR\tisRunning\"\xd9\x01\n" +
 	"\x0eDownloadStatus\x12\x1f\n" +
 	"\vis_admitted\x18\x01 \x01(\bR\n" +
 	"isAdmitted\x12%\n" +
 	"\x0edownload_count\x18\x02 \x01(\rR\rdownloadCount\x12(\n" +
 	"\x10bytes_per_second\x18\x03 \x01(\x04R\x0ebytesPerSecond\x122\n" +
-	"\x15has_waiting_downloads\x18\x04 \x01(\bR\x13hasWaitingDownloads2Z\n" +
+	"\x15has_waiting_downloads\x18\x04 \x01(\bR\x13hasWaitingDownloads\x12!\n" +
+	"\frate_divisor\x18\x05 \x01(\rR\vrateDivisor2Z\n" +
 	"\tDownloads\x12M\n" +
 	"\rAdmitDownload\x12\x1b.fedstore.v1.DownloadReport\x1a\x1b.fedstore.v1.DownloadStatus(\x010\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 

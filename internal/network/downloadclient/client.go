@@ -97,7 +97,7 @@ func (c *Client) AddDemand(demand Demand) (admitted <-chan struct{}, release fun
 // setStatus requires c.mutex.
 func (c *Client) setStatus(next *pb.DownloadStatus) {
 	c.status.Store(next)
-	c.dialer.ShareLink(next.GetDownloadCount(), statusLifetime)
+	c.dialer.ShareLink(next.GetRateDivisor(), statusLifetime)
 }
 
 func (s *slot) recordStatus(next *pb.DownloadStatus) {

@@ -31,6 +31,10 @@ const (
 	probeDelay, minProbeDelay = 10 * time.Millisecond, time.Second
 	// Each admitted download of the same owner, or from the same site, defers a waiting one by this much in the order of arrival.
 	ownerDelay, sourceDelay = time.Minute, 5 * time.Second
+	// Once downloads have waited for measurementDuration, the admitted ones divide at most rateHeadroom times the measured
+	// rate, but at least the declared one divided by maxRateReduction. A short one ends before its sessions have found the rate.
+	measurementDuration            = 2 * time.Second
+	rateHeadroom, maxRateReduction = 1.5, 20
 	// rateLifetime is the time constant of a rateMeter.
 	rateLifetime = time.Second
 	// reviewInterval bounds how often reports cause a search for a download to admit.
@@ -79,9 +83,9 @@ type queue struct {
 	downloads                 []*download
 	received                  rateMeter
 	admissionTime, reviewTime time.Time
-	// activeCount and hasWaiting are those of the last review.
+	// activeCount is that of the last review. waitingTime is since when each review has left a download waiting, or zero.
 	activeCount int
-	hasWaiting  bool
+	waitingTime time.Time
 }
 
 // addDownload returns a download of which the caller must call removeDownload.
@@ -116,9 +120,14 @@ func (q *queue) recordReport(current *download, report *pb.DownloadReport) {
 func (q *queue) getStatus(current *download) *pb.DownloadStatus {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	rate, divisor := q.received.getRate(time.Now()), float64(q.activeCount)
+	hasWaiting := !q.waitingTime.IsZero()
+	if hasWaiting && time.Since(q.waitingTime) >= measurementDuration {
+		divisor *= min(max(q.getLinkRate()/(rateHeadroom*rate), 1), maxRateReduction)
+	}
 	return &pb.DownloadStatus{
-		IsAdmitted: current.isAdmitted(), DownloadCount: uint32(q.activeCount),
-		BytesPerSecond: uint64(q.received.getRate(time.Now())), HasWaitingDownloads: q.hasWaiting,
+		IsAdmitted: current.isAdmitted(), DownloadCount: uint32(q.activeCount), BytesPerSecond: uint64(rate),
+		HasWaitingDownloads: hasWaiting, RateDivisor: uint32(divisor),
 	}
 }
 
@@ -158,7 +167,12 @@ func (q *queue) reviewDownloads() {
 			current.signalChange()
 		}
 	}
-	q.activeCount, q.hasWaiting, q.reviewTime = len(active), len(waiting) > 0, now
+	q.activeCount, q.reviewTime = len(active), now
+	if len(waiting) == 0 {
+		q.waitingTime = time.Time{}
+	} else if q.waitingTime.IsZero() {
+		q.waitingTime = now
+	}
 }
 
 // selectDownload returns the index in waiting of the first download that has a slot, or -1.

@@ -146,3 +146,17 @@ func TestOtherOwnersAndSourcesComeFirst(t *testing.T) {
 		require.True(t, f.addDownload("alice", &pb.DownloadReport{Size: 1e9, IsRunning: true}).isAdmitted())
 	})
 }
+
+func TestSourcesStartBelowADeclaredRateThatTheLinkLacks(t *testing.T) {
+	for declaredRate, maxRate := range map[float64]float64{linkRate: linkRate, 10 * linkRate: 2 * linkRate} {
+		runFixture(t, declaredRate, func(t *testing.T, f fixture) {
+			first := f.addDownloads(100, 1e9)[0]
+			require.EqualValues(t, slotCount, f.getStatus(first).RateDivisor)
+			f.runReports(5*time.Second, linkRate)
+			status := f.getStatus(first)
+			totalRate := declaredRate / float64(status.RateDivisor) * float64(status.DownloadCount)
+			require.GreaterOrEqual(t, totalRate, 0.99*linkRate)
+			require.LessOrEqual(t, totalRate, 1.01*maxRate)
+		})
+	}
+}

@@ -1,0 +1,152 @@
+package fetch
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/network/downloadclient"
+)
+
+// fakeAdmission admits each demand that waits after delay.
+type fakeAdmission struct {
+	delay     time.Duration
+	status    *pb.DownloadStatus
+	heldCount atomic.Int64
+}
+
+func (a *fakeAdmission) AddDemand(demand downloadclient.Demand) (admitted <-chan struct{}, release func()) {
+	channel := make(chan struct{})
+	if demand.SkipsWait {
+		close(channel)
+	} else {
+		time.AfterFunc(a.delay, func() { close(channel) })
+	}
+	a.heldCount.Add(1)
+	return channel, func() { a.heldCount.Add(-1) }
+}
+
+func (a *fakeAdmission) GetStatus() *pb.DownloadStatus { return a.status }
+
+func TestOnlyLargeReadsFromOtherSitesWaitForAdmission(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		size                    int
+		source                  Source
+		readerSite              string
+		isInteractive, mustWait bool
+	}{
+		"large":                   {2 << 20, SourceAuto, "reader", false, true},
+		"small":                   {maxUnadmittedSize, SourceAuto, "reader", false, false},
+		"origin at the same site": {2 << 20, SourceAuto, "origin", false, false},
+		"fragments":               {2 << 20, SourceDurable, "origin", false, true},
+		"interactive":             {2 << 20, SourceAuto, "reader", true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f, admission := newFakeFederation(), &fakeAdmission{delay: 10 * testTimeout}
+				f.addFile(1, "file", test.size)
+				f.protectEntries(t, 32<<20)
+				engine := NewEngine(f, testTimeout)
+				engine.SetAdmission(admission, test.readerSite, test.isInteractive)
+				result := f.fetchWithEngine(t, engine, t.TempDir(), test.source)
+				require.NoError(t, result.err)
+				require.Empty(t, result.failures)
+				require.Equal(t, test.mustWait, result.duration >= admission.delay)
+				require.Zero(t, admission.heldCount.Load())
+			})
+		})
+	}
+}
+
+func TestFetchFromDeadOriginTimesOutAndHoldsNoSlotBetweenAttempts(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, admission := newFakeFederation(), &fakeAdmission{delay: time.Second}
+		f.addFile(1, "file", 2<<20)
+		f.wrapOrigin = originFaults["dead"]
+		engine := NewEngine(f, testTimeout)
+		engine.SetAdmission(admission, "reader", false)
+		var heldCount atomic.Int64
+		time.AfterFunc(testTimeout/2, func() {
+			synctest.Wait()
+			heldCount.Store(admission.heldCount.Load())
+		})
+		result := f.fetchWithEngine(t, engine, t.TempDir(), SourceAuto)
+		require.Equal(t, errcode.Unavailable, result.failures["file"])
+		require.Less(t, result.duration, testTimeout*3/2)
+		require.Zero(t, heldCount.Load())
+	})
+}
+
+func TestSharedLinkAddsFragmentsOnlyToAnOriginSlowerThanTheOthers(t *testing.T) {
+	t.Parallel()
+	const linkRate, downloadCount = 10 * megabyte, 10
+	for name, test := range map[string]struct {
+		declaredRate  uint64
+		originRate    float64
+		usesFragments bool
+	}{
+		"equal share":          {linkRate, linkRate / downloadCount, false},
+		"link below declared":  {10 * linkRate, linkRate / downloadCount, false},
+		"a tenth of the share": {linkRate, linkRate / downloadCount / 10, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFakeFederation()
+				f.addFile(1, "file", 8*megabyte)
+				f.protectEntries(t, 32<<20)
+				engine := NewEngine(&linkedFederation{
+					f, &modelLink{rate: linkRate}, &modelLink{rate: test.originRate}, &modelLink{rate: linkRate},
+					[2]uint64{test.declaredRate, test.declaredRate},
+				}, testTimeout)
+				engine.SetAdmission(&fakeAdmission{status: &pb.DownloadStatus{DownloadCount: downloadCount, BytesPerSecond: linkRate}}, "reader", false)
+				result := f.fetchWithEngine(t, engine, t.TempDir(), SourceAuto)
+				require.NoError(t, result.err)
+				require.Empty(t, result.failures)
+				require.Equal(t, test.usesFragments, f.callCounts["group"] > 0)
+			})
+		})
+	}
+}
+
+// parityCountingFederation counts the requests for global parity.
+type parityCountingFederation struct {
+	*fakeFederation
+	readerRate, siteRate uint64
+	parityCount          atomic.Int64
+}
+
+func (f *parityCountingFederation) GetLinkRates(string) (readerRate, siteRate uint64) {
+	return f.readerRate, f.siteRate
+}
+
+func (f *parityCountingFederation) OpenGroup(ctx context.Context, group *pb.Group, request *pb.ReadGroupRequest) (io.ReadCloser, error) {
+	if request.GroupIndex >= f.layout.DataGroupCount {
+		f.parityCount.Add(1)
+	}
+	return f.fakeFederation.OpenGroup(ctx, group, request)
+}
+
+func TestLargeRestoreUsesParitySitesUnlessALinkIsSlower(t *testing.T) {
+	t.Parallel()
+	f := newFakeFederation()
+	f.addFile(1, "file", minSpreadSize+megabyte)
+	f.protectEntries(t, 2*minSpreadSize)
+	for siteRate, usesParity := range map[uint64]bool{25 * megabyte: true, 5 * megabyte: false} {
+		synctest.Test(t, func(t *testing.T) {
+			counting := &parityCountingFederation{fakeFederation: f, readerRate: 25 * megabyte, siteRate: siteRate}
+			result := f.fetchWithEngine(t, NewEngine(counting, testTimeout), t.TempDir(), SourceDurable)
+			require.NoError(t, result.err)
+			require.Empty(t, result.failures)
+			require.Equal(t, usesParity, counting.parityCount.Load() > 0)
+		})
+	}
+}
