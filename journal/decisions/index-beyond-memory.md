@@ -64,3 +64,39 @@ control group. The later build also has the queue, which these runs were not mad
 
 A uniform lookup now costs 210 µs of CPU time: half in Pebble's `Get` with its read, 10% in scheduling, and 8% in the growth of new goroutines' stacks.
 Replies stay in order, so one slow read delays those behind it. Neither the 3.9 s nor the 940 lookups/s appeared in these runs, with either build.
+
+## Replies that overtake each other
+
+**Method.** 100 million entries in 5.6 GB of tables, with the core in a control group of 2.5 GB, of which about 0.6 GB was left for the page cache. Other work kept
+the machine at a load average of 100 to 900, and shared its disk. So `fio` read that disk 500 times a second beside each run, as a control.
+
+**The limit.** The disk gave 15,600 random reads/s to one thread (median 0.05 ms, p99 0.18 ms) and 65,000 to sixteen (0.23 and 0.84 ms). 20,000 uniform lookups/s
+caused 19,000 to 23,000 reads/s of two pages each, with the changes and the maintenance. That is one read for each lookup and a third of the disk, so the p99 could be about 1 ms.
+It also cleared the first suspects: the depth of the tree after a load, evicted filters and index blocks, and each change's read of the previous entry. Together they add at most a sixth.
+
+**What the core waited for.** The failure returned: medians of 0.7 to 10 s, and 66,823 failures in one run of 5 s. In two such runs the control's p99 was only 2 to 4 ms. In a trace of 3 s,
+finished batches waited 78 s in all for their turn to reply, against 50 s for the disk. With replies in order, a connection carries 256 lookups for each *slowest* read.
+The others became gRPC calls, which took 55% of the core's CPU time, and their backlog then hardly shrank.
+
+| Change | Evidence by itself |
+|---|---|
+| Requests have a number, and replies go out as they finish, from goroutines that are reused | In virtual time, a read of 100 ms delays no other lookup (`TestNumberedLookupWaitsForNoOther`). gRPC fell to 4% of the profile. Each reply may need its own write, which took 9% |
+| A core runs at most 512 lookups, and queues the others as a client does | In virtual time, at twice the disk's throughput: no lookup succeeded without the bound, and over 90% of that throughput with it (`TestOverloadedDiskServesLookupsThatCanStillSucceed`) |
+| A miss of the read cache skips its insertion while the lock is held | That lock caused a third of the trace's scheduling delay. Not timed alone |
+| Scans and compactions read 256 KiB ahead themselves | The kernel's read-ahead was up to 16 MiB on this disk. Not timed alone, so it is not known to have caused the 3.9 s |
+
+[The manual](../../docs/performance/index.md#beyond-the-memory) has their joint effect on an idle machine: 40% off the median and 30% off the p99 of uniform keys, for 12% more CPU time with skewed ones.
+When the host withheld processors, 359f116d fell to 11,145 lookups/s and failed 236,053 requests, while 5e1c1b9d failed none.
+
+On the shared machine, alternating runs of 15 s show mostly its noise, and **the new build failed lookups too**, while 490 threads were runnable and the control's p99 was 36 ms:
+
+| Milliseconds | Before | After |
+|---|---|---|
+| Uniform: median | 16, 5.9, 998 | 355, 2.3, 5.0 |
+| Uniform: p99 | 561, 52, 3,502 | 10,232 (35,519 failures), 61, 103 |
+| Skewed: p99 | 659, 28, 46 | 142, 941, 47 |
+
+**What stands between 10 ms and 5.** The disk does not. A uniform lookup costs about 250 µs of CPU time, of which its read is a fifth. Without cgo, each block that Pebble reads is
+garbage, and its cache is on the heap. Under that load a collection began every 1.7 s and marked for 50 to 100 ms, which is 3 to 6% of the time, and so covers the slowest 1%.
+That is the likeliest cause, but no run without collections has confirmed it. A third of that garbage came from a defect of its own: each batch of changes decodes the whole registry twice,
+which had grown by thousands of revocations from the repeated enrolment of the benchmark's agents. Next to try are a cache outside the heap, and pacing for compactions, which wrote 113 MB/s.
