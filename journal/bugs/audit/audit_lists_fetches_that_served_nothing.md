@@ -14,3 +14,5 @@ Filtering at the query was rejected: it knows only the history, and would have h
 **Cost.** Each page of 1,024 entries that reaches a new collection or listed path has its own record, with a sync and a round trip to the nearest site.
 
 **Test.** `TestFetchRecordsOnlyTheSelectedPathsThatItServes`, `TestFetchRecordsEachCollectionThatItServesOnAnyPage`, `TestRefusedReadOfAWithdrawnFileIsNoFetch`.
+
+**A defect of the fix.** The race detector found that a page without a record advanced the request while the prediction still read it. The prediction now has a copy.

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -25,8 +26,9 @@ func (s *Service) ResolveFetch(message *pb.ResolveFetchRequest, stream grpc.Serv
 }
 
 func resolveFetch(ctx context.Context, r *view.Request, message *pb.ResolveFetchRequest, send func(*pb.FetchPage) error) error {
+	predicted := proto.CloneOf(message) // A page that records nothing advances message without waiting for the prediction.
 	defer r.PredictRecord(func(predicting *view.Request) {
-		_ = sendFetchPages(ctx, predicting, message, func(*pb.FetchPage) error { return view.ErrPredicted })
+		_ = sendFetchPages(ctx, predicting, predicted, func(*pb.FetchPage) error { return view.ErrPredicted })
 	})()
 	return sendFetchPages(ctx, r, message, send)
 }
