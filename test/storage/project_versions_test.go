@@ -28,3 +28,19 @@ func TestDeletedTagReturnsOnlyWithItsLinks(t *testing.T) {
 		f.runAsOwner("project", "tag", "study", "v1", "--allow-unprotected")
 	})
 }
+
+func TestUpdateKeepsAFileThatWasNamedAfterItsDirectory(t *testing.T) {
+	runFixture(t, newTopology(5), func(t *testing.T, f *fixture) {
+		f.runAsOwner("project", "create", "study")
+		f.runAsOwner("project", "add", "study", "lab:runs")
+		f.runAsOwner("project", "add", "study", "lab:runs/2026/c.raw")
+		f.runAsOwner("protect", "study:")
+		f.removeOriginals("runs/2026/c.raw", "runs/2025/a.raw")
+		f.runAsOwner("project", "update", "study")
+		require.Equal(t, f.files["runs/2026/c.raw"], f.runAsOwner("cat", "study:lab/runs/2026/c.raw").Stdout)
+		f.requireOwnerExit(3, "stat", "study:lab/runs/2025/a.raw")
+
+		f.runAsOwner("project", "add", "study", "lab:runs")
+		f.requireOwnerExit(3, "stat", "study:lab/runs/2026/c.raw")
+	})
+}

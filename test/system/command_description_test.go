@@ -40,7 +40,7 @@ func (w *world) newProjectDescribe(user, project string, isListed bool) *operati
 }
 
 // projectKinds are the kinds of the facts that end with their project.
-var projectKinds = []string{kindOwner, kindOriginalOwner, kindFrozen, kindGrant, kindTag, kindItem, kindRule, kindFollowed, kindMayBeMirrored, kindHeld, kindManifest, kindListed, kindGuest}
+var projectKinds = []string{kindOwner, kindOriginalOwner, kindFrozen, kindGrant, kindTag, kindItem, kindRule, kindFollowed, kindHeld, kindManifest, kindListed, kindGuest}
 
 func (w *world) newProjectDelete(user, project string, allowsFrozen bool) *operation {
 	arguments := []string{"project", "delete", project}

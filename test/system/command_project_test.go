@@ -14,9 +14,6 @@ const kindRule = "rule"
 // kindFollowed has, likewise, the text of a link whose targets --links content has pinned.
 const kindFollowed = "followed"
 
-// kindMayBeMirrored is set, likewise, for a file that was added by name after an addition or removal had covered it.
-const kindMayBeMirrored = "may be mirrored"
-
 const (
 	ruleMirror = "mirror"
 	ruleName   = "name"
@@ -332,9 +329,6 @@ func (i itemSet) addLeaves(files tree, subtree, rule string) (added []string) {
 		case removedPath == unknown && leaf != subtree, subtree == "" && !isRemoved && i.getValue(kindRule, path.Dir(leaf)) != "":
 			i.forgetLeaves(leaf)
 		case !isRemoved || leaf == subtree || isWithin(subtree, removedPath):
-			if earlier := i.getValue(kindRule, leaf); rule == ruleName && earlier != "" && earlier != ruleName {
-				i.setValue(kindMayBeMirrored, leaf, isSet)
-			}
 			i.setValue(kindItem, leaf, files[leaf])
 			i.setValue(kindRule, leaf, rule)
 			i.setValue(kindFollowed, leaf, "")
@@ -373,9 +367,6 @@ func (w *world) newProjectUpdate(user, project, linkMode string) *operation {
 					items.setValue(kindItem, leaf, unknown)
 				case item == files[leaf]:
 				case rule == ruleName && files[leaf] == "":
-					if items.getValue(kindMayBeMirrored, leaf) != "" {
-						items.setValue(kindItem, leaf, unknown) // It is dropped if its directory was mirrored at its addition.
-					}
 				case rule == ruleMirror || rule == ruleName:
 					if items.setValue(kindItem, leaf, files[leaf]); item != unknown {
 						changed = append(changed, leaf)

@@ -193,18 +193,14 @@ func (s *itemSource) beginSelector(selected *selector, first *pb.FileVersion) {
 	if selectsDurableVersions(s.message) || selected.isDirectory && selected.isDurable {
 		kind = pb.PathRuleKind_PATH_RULE_KIND_FIXED
 	} else if !selected.isDirectory {
-		// A current file follows a mirrored directory. It needs a rule only to override another.
+		// The target of a link follows a mirrored directory. A file that the request names overrides it.
 		directory := selected.path[:max(bytes.LastIndexByte(selected.path, '/'), 0)]
-		if directoryKind, _, _ := s.pathRules.GetRule(directory); directoryKind != kind || selected.isDurable {
+		if directoryKind, _, _ := s.pathRules.GetRule(directory); directoryKind != kind || selected.isDurable || !selected.isLinkTarget {
 			kind = pb.PathRuleKind_PATH_RULE_KIND_NAMED
 		}
 		if previous, _, _ := s.pathRules.GetRule(selected.path); previous == kind ||
 			previous == pb.PathRuleKind_PATH_RULE_KIND_CHAIN_LINK && selected.isLinkTarget {
 			return
-		}
-		// A named file outlives a directory that the project has only for links.
-		if !selected.isLinkTarget && s.linkGraph.IsImplicit(directory) {
-			kind = pb.PathRuleKind_PATH_RULE_KIND_NAMED
 		}
 	}
 	s.addRule(selected.path, kind, 0)

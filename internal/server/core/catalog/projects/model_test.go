@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -133,7 +132,7 @@ func (m *projectModel) addItems(t *rapid.T) {
 	require.Len(t, response.Failures, len(paths)-len(matched))
 	for _, path := range matched {
 		mark := markMirrored
-		if parentMark, _ := m.getMark(filepath.Dir(path)); m.current[path] != 0 && parentMark != markMirrored {
+		if m.current[path] != 0 {
 			mark = markNamed
 		}
 		if previous, _ := m.getMark(path); m.current[path] == 0 || previous != mark {
