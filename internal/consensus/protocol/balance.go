@@ -140,6 +140,10 @@ func (r *Replica) balanceLeaders() {
 	if !isPoorlyConnected || r.isCongested() {
 		slices.Reverse(groups)
 	}
+	// A shard that is not ready for its handover soon will be, as while a federation forms.
+	if !isPoorlyConnected && slices.ContainsFunc(groups, func(g *group) bool { return g.isLeader() && GetLane(g.id) == IndexLane }) {
+		groups = slices.DeleteFunc(groups, func(g *group) bool { return GetLane(g.id) != IndexLane })
+	}
 	for _, p := range candidates {
 		for _, g := range groups {
 			id := p.boot.GetRaftId()
