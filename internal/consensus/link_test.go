@@ -25,6 +25,7 @@ func TestAccessEntriesDoNotQueueBehindDurabilityEntries(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, learner.node.WaitApplied(ctx, group, result.Index))
 	}
+	proposeAndWait(raftgroup.Access)
 	proposeAndWait(raftgroup.Durability)
 
 	link.BlockLargeWrites()
@@ -33,5 +34,6 @@ func TestAccessEntriesDoNotQueueBehindDurabilityEntries(t *testing.T) {
 	_, err := leader.Propose(ctx, consensus.Proposal{Group: raftgroup.Durability, Command: command})
 	require.NoError(t, err)
 	require.Eventually(t, link.HasBlockedConnection, testTimeout, 10*time.Millisecond)
+	link.RefuseNewConnections()
 	proposeAndWait(raftgroup.Access)
 }

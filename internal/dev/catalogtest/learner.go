@@ -25,15 +25,15 @@ type learnerFixture struct {
 	*Fixture
 	Voter     *Fixture
 	VoterCore *transporttest.Server
-	// Link carries the voter's connections to the learner.
-	Link *transporttest.LinkProxy
+	// Link carries the voter's connections to the learner, and ReverseLink the learner's to the voter.
+	Link, ReverseLink *transporttest.LinkProxy
 	// pauses block the learner's machines, by group, while they are locked.
 	pauses []sync.RWMutex
 }
 
 func NewLearnerFixture(t *testing.T) *learnerFixture { return newLearnerFixture(t, false) }
 
-// NewProxiedLearnerFixture also sets Link.
+// NewProxiedLearnerFixture also sets Link and ReverseLink.
 func NewProxiedLearnerFixture(t *testing.T) *learnerFixture { return newLearnerFixture(t, true) }
 
 func newLearnerFixture(t *testing.T, hasProxy bool) *learnerFixture {
@@ -45,7 +45,7 @@ func newLearnerFixture(t *testing.T, hasProxy bool) *learnerFixture {
 		cores = append(cores, federation.NewServer(principal.Principal{Site: site, Role: principal.RoleCore, Name: "core"}))
 	}
 	if hasProxy {
-		l.Link = federation.NewLinkProxy(cores[1])
+		l.Link, l.ReverseLink = federation.NewLinkProxy(cores[1]), federation.NewLinkProxy(cores[0])
 	}
 	registry := proto.CloneOf(federation.Trust.GetRegistry())
 	registry.Voters = siteNames[:1]

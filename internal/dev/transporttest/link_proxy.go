@@ -19,6 +19,7 @@ const BlockedReadSize = 16 << 10
 
 // LinkProxy models a congested link towards a core. Replies pass unchanged.
 type LinkProxy struct {
+	listener     net.Listener
 	delay        atomic.Int64
 	isBlocking   atomic.Bool
 	blockedCount atomic.Int64
@@ -30,6 +31,9 @@ func (p *LinkProxy) SetDelay(delay time.Duration) { p.delay.Store(int64(delay)) 
 // BlockLargeWrites makes each connection deliver nothing more once BlockedReadSize bytes arrive on it together.
 func (p *LinkProxy) BlockLargeWrites() { p.isBlocking.Store(true) }
 
+// RefuseNewConnections leaves the open ones unchanged.
+func (p *LinkProxy) RefuseNewConnections() { _ = p.listener.Close() }
+
 // HasBlockedConnection reports whether BlockLargeWrites has taken effect.
 func (p *LinkProxy) HasBlockedConnection() bool { return p.blockedCount.Load() > 0 }
 
@@ -37,7 +41,7 @@ func (p *LinkProxy) HasBlockedConnection() bool { return p.blockedCount.Load() >
 func (f *Federation) NewLinkProxy(core *Server) *LinkProxy {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(f.t, err)
-	p := &LinkProxy{}
+	p := &LinkProxy{listener: listener}
 	var tasks sync.WaitGroup
 	f.t.Cleanup(func() {
 		_ = listener.Close()

@@ -13,5 +13,5 @@ counted the envelopes that had arrived.
 **Tests.** `TestLeadersDoNotFollowQueueingDelay` (130 handovers in 13 simulated minutes before, none after), `TestNoSiteLeadsOverThreeOfTenGroups`,
 `TestLeadersLeaveASiteWhoseRoutesHaveBecomeLonger`.
 
-**Cost.** Leaders leave a site whose routes have become longer after 15 to 30 minutes. If fewer than four voters are well-connected, up to four groups
-have a distant leader; the well-connected voters keep `access` and `durability` where they can.
+**Cost.** Leaders leave a site whose routes have become longer after 15 to 30 minutes. If fewer than four voters are well-connected, some shards
+have a distant leader, [which slows their commits](../../decisions/core-on-full-links.md#what-the-limit-on-groups-costs).

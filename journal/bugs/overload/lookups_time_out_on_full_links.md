@@ -11,9 +11,12 @@
 3. After one forwarded fetch, the next lookups of that shard needed a linearizable read.
 4. After one reply of "unavailable" to any call, a client could open its lookup connection to another site's core, and kept it for 10 s.
 
-**Fix.** Lanes use BBR at low rates. The limits on lag grow with the link's delay, which also removes most forwarded fetches. A lookup connection goes to the own core while that is reachable.
+**Fix.** Lanes use BBR at low rates. The limits on lag grow with the link's delay, which also removes most forwarded fetches. If a congested link carries no forwarded lookup within 1.5 s, lookups stay local for 10 s.
+A lookup connection goes to the own core while that is reachable.
 
-**Tests.** `TestOnlyALowRateIgnoresPacketLoss`, `TestLookupDoesNotCrossTheLinkThatDelaysItsShard`, `TestLookupsStayAtTheOwnCoreAfterAnotherCallFailedThere`.
+**Tests.** `TestOnlyALowRateIgnoresPacketLoss`, `TestLookupDoesNotCrossTheLinkThatDelaysItsShard`, `TestLookupsStayLocalAfterACongestedLinkHasCarriedNone`,
+`TestLookupsStayAtTheOwnCoreAfterAnotherCallFailedThere`.
 
 **Cost.** On a congested link, a lookup can miss another client's change for 4.4 s instead of 0.4 s; its reply states the staleness as before.
+In those 10 s, an answer can be older than an earlier one of the leader, as after the loss of a link. Without the module `tcp_bbr`, the first cause remains.
 [The decision](../../decisions/core-on-full-links.md) has the measurements.
