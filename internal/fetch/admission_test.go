@@ -1,8 +1,6 @@
 package fetch
 
 import (
-	"context"
-	"io"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -113,40 +111,6 @@ func TestSharedLinkAddsFragmentsOnlyToAnOriginSlowerThanTheOthers(t *testing.T) 
 				require.Empty(t, result.failures)
 				require.Equal(t, test.usesFragments, f.callCounts["group"] > 0)
 			})
-		})
-	}
-}
-
-// parityCountingFederation counts the requests for global parity.
-type parityCountingFederation struct {
-	*fakeFederation
-	readerRate, siteRate uint64
-	parityCount          atomic.Int64
-}
-
-func (f *parityCountingFederation) GetLinkRates(string) (readerRate, siteRate uint64) {
-	return f.readerRate, f.siteRate
-}
-
-func (f *parityCountingFederation) OpenGroup(ctx context.Context, group *pb.Group, request *pb.ReadGroupRequest) (io.ReadCloser, error) {
-	if request.GroupIndex >= f.layout.DataGroupCount {
-		f.parityCount.Add(1)
-	}
-	return f.fakeFederation.OpenGroup(ctx, group, request)
-}
-
-func TestLargeRestoreUsesParitySitesUnlessALinkIsSlower(t *testing.T) {
-	t.Parallel()
-	f := newFakeFederation()
-	f.addFile(1, "file", minSpreadSize+megabyte)
-	f.protectEntries(t, 2*minSpreadSize)
-	for siteRate, usesParity := range map[uint64]bool{25 * megabyte: true, 5 * megabyte: false} {
-		synctest.Test(t, func(t *testing.T) {
-			counting := &parityCountingFederation{fakeFederation: f, readerRate: 25 * megabyte, siteRate: siteRate}
-			result := f.fetchWithEngine(t, NewEngine(counting, testTimeout), t.TempDir(), SourceDurable)
-			require.NoError(t, result.err)
-			require.Empty(t, result.failures)
-			require.Equal(t, usesParity, counting.parityCount.Load() > 0)
 		})
 	}
 }

@@ -336,7 +336,7 @@ func (t *stripeTask) restoreSegments() error {
 		t.announceKeyRequest(ctx)
 	}
 	request := t.newRequest(segments, t.decryptBatch)
-	request.ReportAdmission, request.SpreadsLoad = t.reportAdmission, t.shouldSpreadLoad(request)
+	request.ReportAdmission = t.reportAdmission
 	return t.stripes.Read(t.ctx, request)
 }
 

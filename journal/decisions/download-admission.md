@@ -63,7 +63,9 @@ The links then carry about 91% of their rate in a fetch and 86% in a restore, af
 
 One stripe of 200 MB for each site ended after 9.6 and 9.9 s, with the median site at 8.9 and 9.0 s: the sites with the most data groups had the busiest uplinks, and their stores were hedged.
 Reading whole rows from all ten groups gave 8.9 and 8.8 s, with medians of 8.5 and 8.3 s and no hedge. The same made 48 small restores slightly slower, 12.7 against 12.0 s.
-So only a read of 32 MiB that has its link to itself does this, on a declared link of up to 1 Gbit/s, and if no holder declares less than half of that.
+
+That design (0da1058d, for reads of 32 MiB with the link to themselves) **lost**, and the next commit of this file removes it. A restore that ran alone took 8.0 s instead of 7.5, since it read less from
+its own site's store. With the wider margin for hedges that it needs, a store that slowed to 1 Mbit/s held one restore of 8 s for 63 s. A design that weighs stores by their recent rates could have both.
 
 ## What remains
 

@@ -332,15 +332,11 @@ func (g *gather) isSlow(read *groupRead, elapsed time.Duration) bool {
 	transferTime := elapsed - time.Duration(read.firstByteDelay.Load())
 	remainingSize := read.endOffset - receivedSize
 	remaining := peerhealth.EstimateRemainingTime(transferTime, float64(receivedSize), float64(remainingSize))
-	margin, maxRemaining := slowMargin, typical
 	if g.expectsBusyStores() {
-		margin = balancedSlowMargin
-	}
-	if g.expectsBusyStores() || g.SpreadsLoad {
 		// The busiest store of many readers may well take twice as long as the typical one.
-		maxRemaining = 4 * typical
+		return elapsed > typical+balancedSlowMargin && remaining > 4*typical+balancedSlowMargin
 	}
-	return elapsed > typical+margin && remaining > maxRemaining+margin
+	return elapsed > typical+slowMargin && remaining > typical+slowMargin
 }
 
 // recordLateReads makes later chunks avoid the stores whose reads lost to their hedges.

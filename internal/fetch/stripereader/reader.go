@@ -70,9 +70,6 @@ type Request struct {
 	// BalancesLoad reads whole rows from the k least busy stores, although parity costs the CPU time to decode it. Many
 	// readers of one stripe then share the links of all its sites.
 	BalancesLoad bool
-	// SpreadsLoad is BalancesLoad for a read that is the only source of its bytes, so a dead or crawling store is hedged
-	// without further delay.
-	SpreadsLoad bool
 	// IsLinkShared, if set, reports whether other processes download over the reader's link, which hedges would slow.
 	IsLinkShared func() bool
 	// BypassesWindow exempts a small read from the Reader's bounds. It is set if the caller has its own

@@ -101,7 +101,7 @@ func skipSections(sections []*section) {
 func (s *stripeRead) planStreams(ctx context.Context, chunks []*chunk) {
 	groups := s.Stripe.GetGroups()
 	preferred := s.selectSources(s.reader.sortGroups(groups))
-	if s.BalancesLoad || s.SpreadsLoad {
+	if s.BalancesLoad {
 		s.balanceChunks(chunks)
 	}
 	sources, decoded := make([][]int, len(chunks)), make([]spanSet, len(chunks))
