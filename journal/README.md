@@ -150,6 +150,7 @@ names a Go test. The scripts of open bugs are in `test/knownissues`; those of la
 - [Three terabytes](decisions/three-terabytes.md)
 - [Transport](decisions/transport.md)
 - [Admission of uploads at a site](decisions/upload-admission.md)
+- [Admission of fetches at a site](decisions/download-admission.md)
 - [Trying the guides as a new user](decisions/guide-trial.md)
 - [Usage and quotas](decisions/quotas.md)
 - [Violations found in identity and transport](decisions/violations-platform.md)

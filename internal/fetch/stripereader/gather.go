@@ -332,11 +332,16 @@ func (g *gather) isSlow(read *groupRead, elapsed time.Duration) bool {
 	transferTime := elapsed - time.Duration(read.firstByteDelay.Load())
 	remainingSize := read.endOffset - receivedSize
 	remaining := peerhealth.EstimateRemainingTime(transferTime, float64(receivedSize), float64(remainingSize))
-	if g.expectsBusyStores() {
+	if g.BalancesLoad {
 		// The busiest store of many readers may well take twice as long as the typical one.
 		return elapsed > typical+balancedSlowMargin && remaining > 4*typical+balancedSlowMargin
 	}
-	return elapsed > typical+slowMargin && remaining > typical+slowMargin
+	// The margin of a shared link is constant, since no other source would rescue a long stream that has slowed down.
+	margin := slowMargin
+	if g.expectsBusyStores() {
+		margin = balancedSlowMargin
+	}
+	return elapsed > typical+margin && remaining > typical+margin
 }
 
 // recordLateReads makes later chunks avoid the stores whose reads lost to their hedges.
