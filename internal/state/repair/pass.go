@@ -198,6 +198,8 @@ type job struct {
 	requiredRegions []string
 	// isSuspended is from Input.IsSuspended. keepsSites limits new groups to the stripe's current sites.
 	isSuspended, keepsSites bool
+	// receiveBytes is what the target of a rebuild receives, or 0 for other work.
+	receiveBytes uint64
 }
 
 func (p *pass) isSitePermitted(job *job, target *pb.Group) bool {
@@ -270,6 +272,9 @@ func (p *pass) scheduleRebuilds(job *job, groupIndexes []int, margin int) (isBlo
 		return true, nil
 	case margin > 0:
 		maxLoad = 0.25 / p.windowFactor
+	}
+	if job.receiveBytes = job.stripe.PayloadSize; method == pb.RepairMethod_REPAIR_METHOD_REGENERATE {
+		job.receiveBytes /= uint64(job.stripe.Layout.DataGroupCount)
 	}
 	var supplierGroupIndex uint32
 	for _, groupIndex := range groupIndexes {
@@ -475,6 +480,10 @@ func (p *pass) selectTarget(job *job, groupIndex int) (best *pb.Group, bestLoad 
 		// The stripes of source that store cannot take later: it has a group of them, or they were visited.
 		excludedCount := stripestate.GetSharedStripeCount(source, store) + p.candidateCounts[store.Id]
 		load := p.getReceiveLoad(p.table.GetSite(target.Site), store)
+		// A window that is full of far smaller groups empties much sooner than one that has a single group of this size.
+		if pendingBytes := store.RemoteRepairs.GetBytes(); pendingBytes < job.receiveBytes/2 && load > 0 {
+			load = min(load, float64(pendingBytes)/float64(job.receiveBytes)/minWindowGroupCount/p.windowFactor)
+		}
 		if p.isRepairPaused(target.Site) {
 			load = math.Inf(1)
 		}
