@@ -17,6 +17,9 @@ const (
 	// responseTimeout removes an unanswered request from the window, so that a slow or paused
 	// sender does not block the others.
 	responseTimeout = time.Second
+	// An undeclared link may need far longer for the window. With responseTimeout, requests would pile up at their
+	// senders, where a lower rate no longer delays them.
+	undeclaredResponseTimeout = 8 * time.Second
 	// maxQueueTime is the age from which requests are admitted in the order of their arrival.
 	maxQueueTime = 10 * time.Second
 )
@@ -26,6 +29,8 @@ const (
 type ReceiveWindow struct {
 	waitToReceive     func(ctx context.Context, byteCount int) error
 	getBytesPerSecond func() uint64
+	// IsLinkUndeclared is optional, and must be set before the first request.
+	IsLinkUndeclared func() bool
 
 	mutex                        sync.Mutex
 	senders                      map[string]*senderQueue
@@ -82,7 +87,11 @@ func (w *ReceiveWindow) AcquireBytes(ctx context.Context, site string, byteCount
 			return nil, err
 		}
 	}
-	timer := time.AfterFunc(responseTimeout, leaveWindow)
+	timeout := responseTimeout
+	if w.IsLinkUndeclared != nil && w.IsLinkUndeclared() {
+		timeout = undeclaredResponseTimeout
+	}
+	timer := time.AfterFunc(timeout, leaveWindow)
 	return func(unusedBytes int) {
 		timer.Stop()
 		finishRequest(unusedBytes)

@@ -15,6 +15,11 @@ type SiteRates interface {
 	GetLinkBytesPerSecond() uint64
 }
 
+// HasNoDeclaredRate reports whether the budget of site is the default, which may exceed its link.
+func HasNoDeclaredRate(site SiteRates) bool {
+	return site.GetLinkBytesPerSecond() == 0 && site.GetRepairBytesPerSecond() == 0
+}
+
 // GetRepairBudget returns the bytes per second that repair gets at site under any load: its setting, else a quarter of
 // its declared link, else the default.
 func GetRepairBudget(site SiteRates) uint64 {

@@ -46,6 +46,7 @@ type Fetcher struct {
 func NewFetcher(site string, dialer *transport.Dialer, trust *identity.Trust, limiter *bandwidth.Limiter) *Fetcher {
 	f := &Fetcher{site: site, dialer: dialer, trust: trust, limiter: limiter, memory: semaphore.NewWeighted(maxBufferedBytes)}
 	f.window = bandwidth.NewReceiveWindow(limiter.WaitToReceive, f.GetBudget)
+	f.window.IsLinkUndeclared = func() bool { return placement.HasNoDeclaredRate(trust.GetSite(site)) }
 	f.preparer = &preparer{sendRequest: f.prepareRegenerations, queues: map[ownerKey][]preparation{}}
 	return f
 }
@@ -53,6 +54,9 @@ func NewFetcher(site string, dialer *transport.Dialer, trust *identity.Trust, li
 // GetBudget returns the bytes per second that repair may now receive at the store's site.
 func (f *Fetcher) GetBudget() uint64 {
 	site := f.trust.GetSite(f.site)
+	if placement.HasNoDeclaredRate(site) {
+		return cmp.Or(f.limiter.GetReceiveRate(), placement.GetRepairBudget(site))
+	}
 	return min(max(f.limiter.GetReceiveRate(), placement.GetRepairBudget(site)), placement.GetMaxRepairRate(site))
 }
 

@@ -156,6 +156,9 @@ func (s *Service) AcquireBandwidth(ctx context.Context, request *pb.AcquireBandw
 	}
 	now, uplink, downlink := time.Now(), linkDirection{site: caller.Site, isSending: true}, linkDirection{site: caller.Site}
 	s.ChargeConsensusTraffic(now)
+	if caller.Site == s.site {
+		s.share.addGrant(request.SendBytes, request.ReceiveBytes, now)
+	}
 	receiveRate := s.getRate(downlink, now)
 	delay := max(
 		s.budgets.reserveBytes(uplink, request.SendBytes, s.getRate(uplink, now), now),

@@ -79,40 +79,43 @@ func (s *Service) isRepairing() bool {
 	return last != nil && time.Since(*last) < repairingHold
 }
 
-// runLinkProbes measures the queueing delay of the site's link while repair could exceed its budget.
+// runLinkProbes measures the queueing delay of the site's link while repair could exceed its budget, or that budget the link.
 func (s *Service) runLinkProbes(ctx context.Context) {
 	baseRoundTrips, baseTime := map[string]time.Duration{}, time.Now()
 	for range timing.Repeat(ctx, probeInterval, timing.Immediately) {
 		site := s.trust.GetSite(s.site)
-		if !s.isRepairing() || placement.GetMaxRepairRate(site) == placement.GetRepairBudget(site) ||
-			time.Since(baseTime) > baseRoundTripLifetime {
+		isRateFixed := placement.GetMaxRepairRate(site) == placement.GetRepairBudget(site) && !placement.HasNoDeclaredRate(site)
+		if !s.isRepairing() || isRateFixed || time.Since(baseTime) > baseRoundTripLifetime {
 			clear(baseRoundTrips)
 			baseTime = time.Now()
 			s.share.resetHeadroom()
 			continue
 		}
-		queueingDelay := probeTimeout
-		for name, roundTrip := range s.measureRoundTrips(ctx) {
+		queueingDelay, roundTrips := probeTimeout, s.measureRoundTrips(ctx)
+		// A call to this core itself crosses no link, so its time is that for which the others waited for the CPU.
+		localDelay := roundTrips[s.site]
+		delete(roundTrips, s.site)
+		for name, roundTrip := range roundTrips {
 			if base, exists := baseRoundTrips[name]; !exists || roundTrip < base {
 				baseRoundTrips[name] = roundTrip
 			}
 			queueingDelay = min(queueingDelay, roundTrip-baseRoundTrips[name])
 		}
-		s.share.addProbeRound(queueingDelay)
+		s.share.addProbeRound(queueingDelay - localDelay)
 	}
 }
 
-// measureRoundTrips probes the online sites that follow this one in the registry, and omits those that fail.
+// measureRoundTrips probes this site and the online ones that follow it in the registry, and omits those that fail.
 func (s *Service) measureRoundTrips(ctx context.Context) map[string]time.Duration {
 	sites := s.trust.GetRegistry().GetSites()
 	ownIndex := max(0, slices.IndexFunc(sites, func(site *pb.Site) bool { return site.Name == s.site }))
 	sites = slices.DeleteFunc(slices.Concat(sites[ownIndex:], sites[:ownIndex]), func(site *pb.Site) bool {
-		return site.Name == s.site || !placement.IsOnline(site.State)
+		return site.Name != s.site && !placement.IsOnline(site.State)
 	})
 	roundTrips := map[string]time.Duration{}
 	var mutex sync.Mutex
 	var probing sync.WaitGroup
-	for _, site := range sites[:min(len(sites), probedSiteCount)] {
+	for _, site := range sites[:min(len(sites), 1+probedSiteCount)] {
 		probing.Go(func() {
 			if start := time.Now(); s.sendReport(ctx, site.Name) {
 				mutex.Lock()

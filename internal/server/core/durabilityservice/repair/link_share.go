@@ -33,6 +33,8 @@ type linkShare struct {
 	// headroom is the part of the range above the budget that the queueing delay allows, from 0 to 1.
 	headroom            float64
 	congestedRoundCount int
+	// These apply instead if the link is undeclared.
+	sendLimit, receiveLimit undeclaredLimit
 }
 
 // peakRate is the decaying peak of a rate, in bytes per second.
@@ -77,9 +79,21 @@ func (s *linkShare) addProbeRound(queueingDelay time.Duration) {
 	defer s.mutex.Unlock()
 	if queueingDelay <= maxQueueingDelay {
 		s.headroom, s.congestedRoundCount = min(s.headroom+headroomIncrease, 1), 0
+		s.sendLimit.increaseLimit()
+		s.receiveLimit.increaseLimit()
 	} else if s.congestedRoundCount++; s.congestedRoundCount >= congestedRoundCount {
 		s.headroom *= headroomDecrease
+		s.sendLimit.decreaseLimit()
+		s.receiveLimit.decreaseLimit()
 	}
+}
+
+// addGrant takes bytes that repair may send and receive.
+func (s *linkShare) addGrant(sendBytes, receiveBytes uint64, now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sendLimit.addGrant(sendBytes, now)
+	s.receiveLimit.addGrant(receiveBytes, now)
 }
 
 // resetHeadroom follows the last probe. Without probes, repair has its budget.
@@ -87,15 +101,19 @@ func (s *linkShare) resetHeadroom() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.headroom, s.congestedRoundCount = 0, 0
+	s.sendLimit, s.receiveLimit = undeclaredLimit{}, undeclaredLimit{}
 }
 
 // getRate returns the bytes per second that repair may use in one direction.
 func (s *linkShare) getRate(site placement.SiteRates, isSending bool, now time.Time) uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	foreground := &s.received
+	foreground, limit := &s.received, &s.receiveLimit
 	if isSending {
-		foreground = &s.sent
+		foreground, limit = &s.sent, &s.sendLimit
+	}
+	if placement.HasNoDeclaredRate(site) {
+		return uint64(limit.getRate())
 	}
 	foreground.addBytes(0, now)
 	budget := placement.GetRepairBudget(site)
