@@ -151,6 +151,7 @@ names a Go test. The scripts of open bugs are in `test/knownissues`; those of la
 - [Transport](decisions/transport.md)
 - [Admission of uploads at a site](decisions/upload-admission.md)
 - [Admission of fetches at a site](decisions/download-admission.md)
+- [Paced uploads at a busy site](decisions/paced-uploads.md)
 - [Trying the guides as a new user](decisions/guide-trial.md)
 - [Usage and quotas](decisions/quotas.md)
 - [Violations found in identity and transport](decisions/violations-platform.md)

@@ -45,3 +45,22 @@ same core. For 2,016 stripes from one view, the busiest site gets 1.11 times the
 At full size each of a site's 18 machines had a nineteenth of its link. Admission stopped at two thirds of the link, and took agents in order of arrival, so several of one machine.
 It now prefers the machine with the fewest uploads, by the address of its calls, and gives each two while less than 85% of the link is in use. Raising the two thirds for all would
 add uploads at a site with one machine, where they gain nothing.
+
+## The edges, and what remains
+
+Seventy jobs with 300 MB in all, at one site with 100 Mbit/s; one run each. No job failed.
+
+| The link is declared as | Time ÷ limit | Offered, and delivered, ÷ needed | Retransmitted | Groups moved, of 700 | Slowest `cat`, s |
+|---|--:|--:|--:|--:|--:|
+| 1,000 Mbit/s | 1.10 | 1.23, 1.13 | 6.7% | 7 | 1.5 |
+| Nothing | 1.09 | 1.22, 1.11 | 7.4% | 2 | 1.2 |
+
+Only the bound of twelve uploads acts there, so their 120 connections keep the queue full. Pacing at the measured rate was not built: it could save those 7%, and would need a signal of
+the queue to find a higher rate again.
+
+**One job at each of 14 sites** took 1.20 and 1.21 times the limit (200 MB, 100 Mbit/s), and nothing was changed for it. Each stripe uses ten of 13 downlinks, and one or two sites get eleven groups,
+which alone makes 1.10. On machines it took 1.6 times the limit after a round of small jobs: that had left the fills uneven, so sites got 8 to 13 groups. Smaller stripes would even that out, and multiply the manifests.
+
+**One small job** has the same CPU time as on 359f116d: 1.6 s for its protect, in three alternating runs of `bench turnaround --shape job`. That took 0.59 to 0.86 s, against 0.64 to 0.74 s.
+A first `publish` takes 6.4 round trips instead of 4.4. Its scan waits for its batches before it looks for renames, and only then [reports its end](pending-scans.md) in another batch. That was left as it is, since a mirror
+may delete files after that report.

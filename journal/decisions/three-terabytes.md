@@ -24,3 +24,6 @@ progress. The cause is not traced; the slowest declared links and the busy machi
 
 **One slow machine made 104 stripes unreadable for 150 s** in the last step, when 2,390 stripes had no margin and its store stopped answering.
 The fetches waited, and then succeeded.
+
+**The repair's limit was too low, by calculation.** A decode reads eight of the nine remaining groups, so a site can be spared only a ninth of the reads, whatever its link. Sites with 90% of 2.7 Gbit/s then hold
+the fastest ones near their own rate, which fits the 1.8 to 2.9 Gbit/s that all sent. The sum of the declared rates is a limit only for even links. The ramp is about the 70 s that 320 groups in progress need before the first ends.
