@@ -22,6 +22,7 @@ names a Go test. The scripts of open bugs are in `test/knownissues`; those of la
 | [listings](bugs/listings) | Listings that ended early, and mirrors that deleted files |
 | [metadata-disks](bugs/metadata-disks) | Mirrored logs, key shares and secrets on disks |
 | [monitoring](bugs/monitoring) | `status`, `/healthz` and certificates |
+| [overload](bugs/overload) | Timeouts and wasted bytes while all owners work at once |
 | [projects-and-snapshots](bugs/projects-and-snapshots) | What a protect saves and checks |
 | [regions](bugs/regions) | Region rules and narrowing |
 | [restore](bugs/restore) | Metadata backups, `core restore` and suspension |
@@ -114,6 +115,7 @@ names a Go test. The scripts of open bugs are in `test/knownissues`; those of la
 - [Repeated and late commands](decisions/command-order.md)
 - [Repeating an interrupted `init` or `site join`](decisions/interrupted-setup.md)
 - [Replication under load: CPU time, joins and thin links](decisions/consensus-load.md)
+- [The core on full links](decisions/core-on-full-links.md)
 - [Restoring a backup without losing fragments](decisions/restore.md)
 - [Review of design and layout](decisions/review.md)
 - [Revoking credentials](decisions/credential-revocation.md)
