@@ -64,8 +64,22 @@ The links then carry about 91% of their rate in a fetch and 86% in a restore, af
 One stripe of 200 MB for each site ended after 9.6 and 9.9 s, with the median site at 8.9 and 9.0 s: the sites with the most data groups had the busiest uplinks, and their stores were hedged.
 Reading whole rows from all ten groups gave 8.9 and 8.8 s, with medians of 8.5 and 8.3 s and no hedge. The same made 48 small restores slightly slower, 12.7 against 12.0 s.
 
-That design (0da1058d, for reads of 32 MiB with the link to themselves) **lost**, and the next commit of this file removes it. A restore that ran alone took 8.0 s instead of 7.5, since it read less from
+That design (0da1058d, for reads of 32 MiB with the link to themselves) **lost**, and 4e0cd545 removes it. A restore that ran alone took 7.8 to 8.0 s instead of 7.5, since it read less from
 its own site's store. With the wider margin for hedges that it needs, a store that slowed to 1 Mbit/s held one restore of 8 s for 63 s. A design that weighs stores by their recent rates could have both.
+
+Hedges on a shared link first had that margin too, four times the age of the stream. It is now one second (ad4c0f59), and the 48 restores still take 10.0 s without a hedge.
+
+## One job
+
+The clients alternated against the same nodes. The first two rows have 200 MB on the links above, and the others the set-up of `bench/source-failures.sh`.
+
+| Seconds | Client of 359f116d | With admission |
+|---|---|---|
+| Fetch | 8.7, 8.7, 8.7 | 8.7, 8.7, 8.8 |
+| Restore | 7.6, 7.6, 7.5 | 7.6, 7.7, 7.5 |
+| The origin is suspended | 8.9, 8.7, 9.0, 8.9 | 8.9, 8.9, 8.8, 8.7 |
+| The same earlier, with 0da1058d, under load averages of 300 to 600; not explained | 12.4, 9.9, 8.9 | 17.5, 14.2, 9.8 |
+| A store slows to 1 Mbit/s | 7.6, 8.5 | 7.9, 8.2; with the margins of a shared link 8.6, 8.5 |
 
 ## What remains
 
