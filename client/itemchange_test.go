@@ -71,7 +71,10 @@ func TestTimeoutOfItemChangesBoundsOnlyTheTimeWithoutProgress(t *testing.T) {
 				return c.AddFiles(t.Context(), "study", []Target{{Name: "data"}}, ItemOptions{})
 			},
 			func() (uint64, error) { return c.RemoveFiles(t.Context(), "study", []string{"data"}, ItemOptions{}) },
-			func() (uint64, error) { return c.UpdateFiles(t.Context(), "study") },
+			func() (uint64, error) {
+				result, err := c.UpdateItems(t.Context(), "study", UpdateOptions{OwnedOnly: true}) // c has no registry.
+				return result.FileCount, err
+			},
 		} {
 			c.catalog = slowCatalog{messageInterval: 59 * time.Second}
 			fileCount, err := changeItems()
