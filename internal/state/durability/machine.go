@@ -80,7 +80,12 @@ func stampHeader(tx kv.Writer, entry kv.LogEntry) error {
 
 // ApplyCommands applies decoded commands at the index and time of entry, and returns the last one's result.
 func ApplyCommands(tx kv.Writer, entry kv.LogEntry, commands ...*pb.DurabilityCommand) (*pb.DurabilityResult, error) {
-	t, err := contentstate.BeginTransaction(tx, entry)
+	begin := contentstate.BeginTransaction
+	if len(commands) == 1 && commands[0].GetRenewSession() != nil {
+		// Every running protect renews its session, and the table takes milliseconds to decode with thousands of disks.
+		begin = contentstate.BeginTransactionWithoutTable
+	}
+	t, err := begin(tx, entry)
 	if err != nil {
 		return nil, err
 	}

@@ -26,3 +26,9 @@ func BeginTransaction(tx kv.Writer, entry kv.LogEntry) (*Transaction, error) {
 	t := &Transaction{}
 	return t, t.Begin(tx, entry)
 }
+
+// BeginTransactionWithoutTable is BeginTransaction for a command that never uses Table.
+func BeginTransactionWithoutTable(tx kv.Writer, entry kv.LogEntry) (*Transaction, error) {
+	t := &Transaction{}
+	return t, t.BeginWithoutTable(tx, entry)
+}

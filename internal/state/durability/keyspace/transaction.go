@@ -25,17 +25,26 @@ type Transaction struct {
 
 // Begin loads the header and the site table of tx, for the commands of entry.
 func (t *Transaction) Begin(tx kv.Writer, entry kv.LogEntry) error {
-	header, err := GetHeader(tx)
-	if err != nil {
+	if err := t.BeginWithoutTable(tx, entry); err != nil {
 		return err
 	}
 	table, err := LoadSiteTable(tx)
 	if err != nil {
 		return err
 	}
-	table.IsFenced, table.Usages = entry.Version >= version.V3, header.LayoutUsages
+	table.IsFenced, table.Usages = entry.Version >= version.V3, t.Header.LayoutUsages
 	table.HasV4Rules = entry.Version >= version.V4
-	*t = Transaction{Tx: tx, Entry: entry, Header: header, Table: table, ChangedSites: map[string]bool{}, Result: &pb.DurabilityResult{}}
+	t.Table = table
+	return nil
+}
+
+// BeginWithoutTable is Begin, except that it leaves Table nil.
+func (t *Transaction) BeginWithoutTable(tx kv.Writer, entry kv.LogEntry) error {
+	header, err := GetHeader(tx)
+	if err != nil {
+		return err
+	}
+	*t = Transaction{Tx: tx, Entry: entry, Header: header, ChangedSites: map[string]bool{}, Result: &pb.DurabilityResult{}}
 	return nil
 }
 

@@ -13,17 +13,18 @@ type sharedTable struct {
 	mutex        sync.Mutex
 	appliedIndex uint64
 	table        *keyspace.SiteTable
+	sites        keyspace.SharedSites
 }
 
-// OpenSharedSnapshot is OpenSnapshot for frequent calls, which must not modify the table. It decodes the table once for
-// each log index, since that takes milliseconds with thousands of disks.
+// OpenSharedSnapshot is OpenSnapshot for frequent calls, which must not modify the table. It decodes a site once for
+// each change, since that takes milliseconds with thousands of disks.
 func (r *Replica) OpenSharedSnapshot() (Snapshot, error) {
 	shared := &r.sharedTable
 	shared.mutex.Lock()
 	defer shared.mutex.Unlock()
 	view := r.OpenView(raftgroup.Durability)
 	if shared.table == nil || shared.appliedIndex != view.AppliedIndex {
-		table, err := keyspace.LoadSiteTable(view)
+		table, err := shared.sites.LoadTable(view)
 		if err != nil {
 			view.Close()
 			return Snapshot{}, err
