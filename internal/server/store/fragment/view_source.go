@@ -32,6 +32,7 @@ type ViewSource struct {
 	Durability pb.DurabilityClient
 	Repair     pb.RepairClient
 	History    *HistoryGuard
+	lookups    stripeLookups
 	// minLogIndex is the newest durability log index that any change to the disks has relied on, in
 	// this run or an earlier one. Every view is at least that new. It is valid once ready is closed.
 	minLogIndex atomic.Uint64
@@ -46,6 +47,7 @@ func NewViewSource(runtime *node.Runtime) *ViewSource {
 		Durability: pb.NewDurabilityClient(runtime.Core), Repair: pb.NewRepairClient(runtime.Core),
 		History: loadHistoryGuard(runtime.State, runtime.Logger), ready: make(chan struct{}),
 	}
+	s.lookups.selectOtherCore = func() pb.DurabilityClient { return selectOtherCore(runtime) }
 	s.MarkReady = sync.OnceFunc(func() { close(s.ready) })
 	if runtime.Trust.IsAbandoned(s.History.state.FirstIndex) {
 		s.History.state = historyState{}
@@ -109,7 +111,7 @@ func (s *ViewSource) requestView(ctx context.Context, request *pb.GetStripeReque
 	}
 	stripeID := request.StripeId
 	request.MinLogIndex = max(request.MinLogIndex, s.minLogIndex.Load())
-	response, err := s.Durability.GetStripe(ctx, request)
+	response, err := s.lookups.getStripe(ctx, s.Durability, request)
 	if err != nil {
 		return nil, err
 	}

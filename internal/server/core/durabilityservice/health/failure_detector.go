@@ -150,7 +150,7 @@ func (m *Monitor) waitForStore(
 			continue
 		case <-ctx.Done():
 			return errcode.New(errcode.Unavailable, "%s or its core does not answer, and is not marked down yet", target)
-		case <-time.After(readinessPollInterval):
+		case <-time.After(getPollInterval(startTime)):
 		}
 		peer := m.replica.GetPeers()[site.Name]
 		if peer.LastHeard.After(startTime) {

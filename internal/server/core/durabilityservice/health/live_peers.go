@@ -53,8 +53,10 @@ func (m *Monitor) WaitForLivePeers(ctx context.Context, check func(isLive func(S
 		}
 		select {
 		case peer := <-answers:
-			hasAnswered[peer] = true
-		case <-time.After(readinessPollInterval):
+			for hasAnswered[peer] = true; len(answers) > 0; {
+				hasAnswered[<-answers] = true
+			}
+		case <-time.After(getPollInterval(startTime)):
 		case <-ctx.Done():
 			return err
 		}

@@ -18,19 +18,24 @@ import (
 const (
 	// readinessTimeout is how long one call waits for a degraded federation. The writer retries
 	// until its own timeout, which outlasts the replacement of a voter.
-	readinessTimeout      = 10 * time.Second
-	readinessPollInterval = 50 * time.Millisecond
+	readinessTimeout = 10 * time.Second
+	// Polls become rarer as a wait lasts, since hundreds of commits wait when the core is short of CPU.
+	minPollInterval, maxPollInterval = 50 * time.Millisecond, 400 * time.Millisecond
 	// peerIdleTimeout makes a silent site count as lost before the registry says so.
 	peerIdleTimeout = 5 * time.Second
 	minMirrorCount  = 2
 )
 
+func getPollInterval(startTime time.Time) time.Duration {
+	return min(max(time.Since(startTime)/8, minPollInterval), maxPollInterval)
+}
+
 // WaitUntilReady polls check until it succeeds, and returns its last error after readinessTimeout.
 func (m *Monitor) WaitUntilReady(ctx context.Context, check func() error) error {
-	deadline := time.Now().Add(readinessTimeout)
+	startTime := time.Now()
 	for {
 		err := check()
-		if errcode.Get(err) != errcode.Unavailable || time.Now().After(deadline) || timing.Sleep(ctx, readinessPollInterval) != nil {
+		if errcode.Get(err) != errcode.Unavailable || time.Since(startTime) > readinessTimeout || timing.Sleep(ctx, getPollInterval(startTime)) != nil {
 			return err
 		}
 	}
