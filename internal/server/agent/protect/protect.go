@@ -121,12 +121,14 @@ type jobPipeline struct {
 }
 
 func newPipeline(job Job, durability pb.DurabilityClient, limits stripeLimits) *jobPipeline {
-	return &jobPipeline{
+	p := &jobPipeline{
 		job: job, limits: limits, dialer: job.Runtime.Dialer, logger: job.Runtime.Logger,
 		session:  newSession(durability, job),
 		progress: &progressTracker{current: &pb.ProtectProgress{}},
 		workers:  semaphore.NewWeighted(int64(getWorkerCount())),
 	}
+	p.session.reportActivity = p.progress.reportActivity
+	return p
 }
 
 // oneTimeSignal is an event that happens once.

@@ -40,13 +40,15 @@ type session struct {
 	exclusions siteExclusions
 	// mayBeOpen is set before the first request that opens the session.
 	mayBeOpen atomic.Bool
+	// reportActivity keeps the job's command from timing out.
+	reportActivity func()
 }
 
 func newSession(durability pb.DurabilityClient, job Job) *session {
 	var random [8]byte
 	_, _ = rand.Read(random[:]) // never fails
 	return &session{
-		durability: durability,
+		durability: durability, reportActivity: func() {},
 		template: &pb.ReserveStripesRequest{
 			SessionId:    binary.BigEndian.Uint64(random[:]) | 1,
 			CollectionId: job.Collection.GetId(), Region: job.Region, RetainUntilNs: job.RetainUntilNanos,
@@ -57,7 +59,13 @@ func newSession(durability pb.DurabilityClient, job Job) *session {
 
 // CallCore makes an idempotent call, which the connection repeats while it is Unavailable.
 func CallCore[Request, Response any](ctx context.Context, call func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request) (Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, coreTimeout)
+	return callWithTimeout(ctx, coreTimeout, call, request)
+}
+
+func callWithTimeout[Request, Response any](
+	ctx context.Context, timeout time.Duration, call func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if observeAttempt, isSet := ctx.Value(attemptObserverKey{}).(func(error)); isSet {
 		return call(ctx, request, grpc.OnFinish(observeAttempt))
@@ -85,11 +93,11 @@ func (s *session) reserveStripe(ctx context.Context, plan *stripePlan, regionVer
 		RegionVersion: regionVersion, Paths: paths, FormatVersion: plan.formatVersion,
 		PayloadSizes: []uint64{payloadSize}, AvoidSites: s.sites.ListPenalized(), ExcludeSites: excludedSites,
 	}
-	response, err := CallCore(ctx, s.durability.ReserveStripes, request)
+	response, err := callBehindBacklog(ctx, s, s.durability.ReserveStripes, request)
 	if len(excludedSites) > 0 && errcode.Get(err) == errcode.Placement {
 		// A narrower layout needs more pledged bytes, so the write may fit only with the excluded sites.
 		request.RequestId, request.ExcludeSites = []byte(rand.Text()), nil
-		response, err = CallCore(ctx, s.durability.ReserveStripes, request)
+		response, err = callBehindBacklog(ctx, s, s.durability.ReserveStripes, request)
 	}
 	if err == nil && (len(response.GetStripes()) != 1 || response.GetStripes()[0].GetPayloadSize() != payloadSize) {
 		return nil, errcode.New(errcode.Other, "the core reserved %d stripes, expected one of %d bytes", len(response.GetStripes()), payloadSize)
@@ -114,12 +122,12 @@ func (s *session) excludeFailedSites(stripeID uint64) bool {
 func (s *session) reassignGroup(ctx context.Context, request *pb.ReassignGroupsRequest) (*pb.GetStripeResponse, error) {
 	request.SessionId, request.RequestId = s.template.SessionId, []byte(rand.Text())
 	request.AvoidSites = s.sites.ListPenalized()
-	return CallCore(ctx, s.durability.ReassignGroups, request)
+	return callBehindBacklog(ctx, s, s.durability.ReassignGroups, request)
 }
 
 func (s *session) commitStripe(ctx context.Context, request *pb.CommitStripeRequest) (*pb.CommitStripeResponse, error) {
 	request.SessionId, request.Purpose = s.template.SessionId, s.template.Purpose
-	return CallCore(ctx, s.durability.CommitStripe, request)
+	return callBehindBacklog(ctx, s, s.durability.CommitStripe, request)
 }
 
 func (s *session) abortStripe(ctx context.Context, stripeID uint64) error {
