@@ -22,7 +22,8 @@ export HOSTS
 mapfile -t sites < <(seq -f 'site%02g' "$site_count")
 
 stop_processes() {
-  { jobs -p; cat "$work_directory"/site*/pids; } 2>/dev/null | xargs -r kill -KILL 2>/dev/null || true
+  jobs -p >"$work_directory/pids" # A subshell has no jobs.
+  cat "$work_directory"/pids "$work_directory"/site*/pids 2>/dev/null | xargs -r kill -KILL 2>/dev/null || true
   [[ ! -v OUTPUT_DIRECTORY ]] || cp -R "$LOG_DIRECTORY/." "$work_directory"/site*/*.log "$OUTPUT_DIRECTORY"
   remove_work_directory
 }
