@@ -19,6 +19,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -241,11 +242,16 @@ func (h *harness) requireEveryCallNeedsRole(userProfile string) {
 		methodNames = append(methodNames, method.MethodName)
 	}
 	for _, name := range methodNames {
-		if name != "GetDirectory" && name != "JoinSite" {
+		if name != "GetDirectory" && name != "JoinSite" && name != "GetSiteRelease" {
 			err := user.Core.Invoke(ctx, "/"+service.ServiceName+"/"+name, &pb.Empty{}, &pb.Empty{})
 			require.Equal(h.t, errcode.Denied, errcode.Get(err), name)
 		}
 	}
+	// A user learns only which nodes block an upgrade, which refusals name.
+	release, err := pb.NewMembershipClient(user.Core).GetSiteRelease(ctx, &pb.Empty{})
+	require.NoError(h.t, err)
+	release.UpgradeBlockers = nil
+	require.Zero(h.t, proto.Size(release))
 }
 
 func TestInitChecksInputAndKeepsKeys(t *testing.T) {
