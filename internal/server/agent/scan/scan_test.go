@@ -157,6 +157,11 @@ func (f *fixture) findFirstAbsent(path string) string {
 	return path
 }
 
+func (f *fixture) isRegularFile(path string) bool {
+	info, err := os.Lstat(f.getPath(path))
+	return err == nil && info.Mode().IsRegular()
+}
+
 func TestScanEqualsReferenceAfterRandomChanges(t *testing.T) {
 	database, collectionID := openDatabase(t), uint64(0)
 	// "a.b" sorts between "a" and "a/b".
@@ -168,7 +173,7 @@ func TestScanEqualsReferenceAfterRandomChanges(t *testing.T) {
 		require.NoError(r, os.WriteFile(f.getPath("permanent"), nil, 0o644))
 		require.NoError(r, f.runScan(Job{}))
 		for range 2 {
-			changedPaths := []string{"permanent"}
+			changedPaths, movedFiles := []string{"permanent"}, []string{}
 			for range rapid.IntRange(0, 12).Draw(r, "operationCount") {
 				// An operation that does not fit the current tree fails without effect.
 				relativePath, newPath := paths.Draw(r, "path"), paths.Draw(r, "newPath")
@@ -198,11 +203,23 @@ func TestScanEqualsReferenceAfterRandomChanges(t *testing.T) {
 						_ = os.RemoveAll(path)
 					}
 				}
+				for indexedPath, description := range f.index {
+					if _, err := os.Lstat(f.getPath(filepath.Dir(indexedPath))); err != nil && strings.HasPrefix(description, "ENTRY_TYPE_FILE") {
+						movedFiles = append(movedFiles, indexedPath)
+					}
+				}
 			}
 			if rapid.Bool().Draw(r, "scansEverything") {
 				changedPaths = nil
 			}
 			require.NoError(r, f.runScan(Job{}, changedPaths...))
+			// All files have one size and mtime, so one that is back in a new directory looks like the start of a restore.
+			if len(f.failures) > 0 && slices.ContainsFunc(movedFiles, f.isRegularFile) {
+				for _, path := range f.failures {
+					require.NotContains(r, f.listExpectedEntries(), path, "only a deletion may be withheld")
+				}
+				require.NoError(r, f.runScan(Job{ConfirmDeletions: true}))
+			}
 			require.Equal(r, f.listExpectedEntries(), f.index)
 			require.Empty(r, f.failures)
 		}
