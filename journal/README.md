@@ -7,7 +7,7 @@ Why fedstore is built as it is, with the attempts that failed. An entry describe
 
 Each file has the trigger, the cause and the fix of one bug, and is named after its symptom. The Python scripts that
 entries name were in `test/reproductions`, and are at commit 581b360 or f5334cdc. Each had passed on version 4, and its entry
-names a Go test. The scripts of open bugs are in `test/knownissues`; those of later fixes were not kept.
+names a Go test. The scripts of open bugs are in `test/knownissues`, and leave it with their fixes.
 
 | Area | Subject |
 |---|---|
@@ -47,6 +47,8 @@ names a Go test. The scripts of open bugs are in `test/knownissues`; those of la
 - [A restore selects whole groups](decisions/restore-selection.md)
 - [A restore suspends access until it is confirmed](decisions/suspension.md)
 - [A salt in the label of a blob](decisions/label-salt.md)
+- [Admission of fetches at a site](decisions/download-admission.md)
+- [Admission of uploads at a site](decisions/upload-admission.md)
 - [An audit log that knows what it has lost](decisions/audit-losses.md)
 - [An index that exceeds the memory](decisions/index-beyond-memory.md)
 - [An unreleased restore deletes nothing of an earlier history](decisions/unreleased-restore.md)
@@ -68,6 +70,7 @@ names a Go test. The scripts of open bugs are in `test/knownissues`; those of la
 - [Directory totals](decisions/directory_totals.md)
 - [Disk identity and health](decisions/disk-identity.md)
 - [Does the consensus simulation catch broken rules?](decisions/consensus-mutations.md)
+- [Every owner at once](decisions/many-owners.md)
 - [Evidence of key shares, and more than one key](decisions/key-evidence.md)
 - [Expelling a site, and protecting a site's secrets](decisions/expulsion-and-site-secrets.md)
 - [Federation version and divergence detection](decisions/federation-version.md)
@@ -98,6 +101,7 @@ names a Go test. The scripts of open bugs are in `test/knownissues`; those of la
 - [One package for mirrored logs](decisions/mirrored-logs.md)
 - [One record of peer health](decisions/peer-health.md)
 - [Ordered reads: `cat`, `WriteRange` and S3 GET](decisions/ordered-reads.md)
+- [Paced uploads at a busy site](decisions/paced-uploads.md)
 - [Packages of the agent](decisions/agent-packages.md)
 - [Parity inside each fragment file](decisions/fragment-trailer.md)
 - [Placement](decisions/placement.md)
@@ -115,7 +119,6 @@ names a Go test. The scripts of open bugs are in `test/knownissues`; those of la
 - [Repeated and late commands](decisions/command-order.md)
 - [Repeating an interrupted `init` or `site join`](decisions/interrupted-setup.md)
 - [Replication under load: CPU time, joins and thin links](decisions/consensus-load.md)
-- [The core on full links](decisions/core-on-full-links.md)
 - [Restoring a backup without losing fragments](decisions/restore.md)
 - [Review of design and layout](decisions/review.md)
 - [Revoking credentials](decisions/credential-revocation.md)
@@ -140,6 +143,7 @@ names a Go test. The scripts of open bugs are in `test/knownissues`; those of la
 - [The CPU time of many small files](decisions/small-file-cpu.md)
 - [The campaign without an operator](decisions/campaign-without-operator.md)
 - [The code and the fragment files](decisions/erasure-code-and-fragments.md)
+- [The core on full links](decisions/core-on-full-links.md)
 - [The cost of small incompressible files](decisions/small-files.md)
 - [The fetch pipeline](decisions/fetch-pipeline.md)
 - [The load of the test suite](decisions/test-load.md)
@@ -151,9 +155,6 @@ names a Go test. The scripts of open bugs are in `test/knownissues`; those of la
 - [The round trips and the read-ahead of small reads](decisions/read-round-trips.md)
 - [Three terabytes](decisions/three-terabytes.md)
 - [Transport](decisions/transport.md)
-- [Admission of uploads at a site](decisions/upload-admission.md)
-- [Admission of fetches at a site](decisions/download-admission.md)
-- [Paced uploads at a busy site](decisions/paced-uploads.md)
 - [Trying the guides as a new user](decisions/guide-trial.md)
 - [Usage and quotas](decisions/quotas.md)
 - [Violations found in identity and transport](decisions/violations-platform.md)

@@ -1,6 +1,6 @@
 # A direct connection to one site disables the proxy for all others
 
-**Found by** a tester (a model), with a firewall that permits one partner site, and an `HTTPS_PROXY` that reaches all.
+**Found by** a tester (a model), with a firewall that permits one partner site, and an `HTTPS_PROXY` that reaches all. Its script was `direct_route_to_one_site_disables_proxy.py`.
 
 **How it showed.** A fetch that began at the partner asked the proxy for no store for a minute, and exited 4.
 

@@ -1,6 +1,6 @@
 # Idle connections that a firewall has dropped block reads for 90 s
 
-**Found by** a tester (a model), whose relay in front of a gateway silently dropped its open connections once.
+**Found by** a tester (a model), whose relay in front of a gateway silently dropped its open connections once. Its script was `dropped_idle_connections_block_reads_for_90_seconds.py`.
 
 **How it showed.** Each S3 read of a small object from one origin got 503 for 90 s, although all nodes were healthy.
 

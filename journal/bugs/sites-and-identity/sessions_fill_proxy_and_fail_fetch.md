@@ -1,6 +1,6 @@
 # A fetch fills its proxy with optional connections, and fails
 
-**Found by** a tester (a model), with tinyproxy and `MaxClients 48`.
+**Found by** a tester (a model), with tinyproxy and `MaxClients 48`. Its script was `idle_sessions_fill_proxy_and_fail_fetch.py`.
 
 **How it showed.** A lone fetch of three collections could not connect to a store or key holder, and exited 4 after 60 s without progress.
 
