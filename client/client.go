@@ -47,6 +47,8 @@ type Options struct {
 	// ReportStoppedAgent, if set, is called with NAME@SITE when a call begins to wait for an agent that is not
 	// connected to its gateway.
 	ReportStoppedAgent func(agent string)
+	// ReportLinkWait, if set, is called once, when a read has waited for some seconds behind the site's other fetches.
+	ReportLinkWait func()
 }
 
 // MinReadAheadSize is in bytes. See Options.ReadAheadMemory.
@@ -84,6 +86,9 @@ func NewFromProfile(user *profile.Profile, options Options) *Client {
 	catalog := pb.NewCatalogClient(user.Core)
 	engine := fetch.NewEngine(fetch.NewRemote(user.Core, user.Dialer, user.Trust), options.Timeout)
 	engine.SetAdmission(downloadclient.New(user.Core, user.Dialer), user.Dialer.GetSite(), options.IsInteractive)
+	if options.ReportLinkWait != nil {
+		engine.SetLinkWaitReporter(options.ReportLinkWait)
+	}
 	if options.ReadAheadMemory != nil {
 		engine.SetReadAheadMemory(options.ReadAheadMemory)
 	}

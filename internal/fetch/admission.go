@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -17,8 +18,13 @@ const (
 	// divided by maxRateDivisor.
 	busyRateDivisor, maxRateDivisor = 3, 30
 	// A link that is slower than declared only looks idle. Below maxShortWeight bytes, a read that finds this out by adding
-	// fragments loses much of its size in aborted requests, so it takes a shared link for busy.
-	maxShortWeight = 32 << 20
+	// fragments loses much of its size in aborted requests. If its origin also needs less than maxShortDuration, it takes
+	// a shared link for busy, and leaves the probe to the download that the core selects.
+	maxShortWeight, maxShortDuration = 32 << 20, 10 * time.Second
+	// A job starts without admission once the queue has not advanced for maxQueueStall or half of the timeout, since
+	// the admitted downloads are then long, and after maxQueueWait in any case.
+	maxQueueStall, maxQueueWait = 30 * time.Second, 10 * time.Minute
+	linkWaitReportDelay         = 5 * time.Second
 )
 
 // Admission divides the link of the reader's site among its processes. *downloadclient.Client documents the methods.
@@ -32,13 +38,18 @@ type admissionOptions struct {
 	admission     Admission
 	readerSite    string
 	isInteractive bool
+	// reportLinkWait is nil, or takes effect once.
+	reportLinkWait func()
 }
 
 // SetAdmission makes reads from other sites than readerSite share its link. With isInteractive they never wait for
 // that. It must precede the first read.
 func (e *Engine) SetAdmission(admission Admission, readerSite string, isInteractive bool) {
-	e.admissionOptions = admissionOptions{admission, readerSite, isInteractive}
+	e.admission, e.readerSite, e.isInteractive = admission, readerSite, isInteractive
 }
+
+// SetLinkWaitReporter makes the first read that waits linkWaitReportDelay for admission call report. It must precede the first read.
+func (e *Engine) SetLinkWaitReporter(report func()) { e.reportLinkWait = sync.OnceFunc(report) }
 
 // getLinkStatus returns nil unless other processes of the reader's site download.
 func (e *Engine) getLinkStatus() *pb.DownloadStatus {
@@ -50,13 +61,14 @@ func (e *Engine) getLinkStatus() *pb.DownloadStatus {
 	return nil
 }
 
-// getExpectedRate returns the bytes per second below which an origin with weight bytes left is slow, on a link of linkRate.
-func (e *Engine) getExpectedRate(linkRate float64, weight int64) float64 {
+// getExpectedRate returns the bytes per second below which an origin is slow, on a link of linkRate. The origin's rate is 0 if unknown.
+func (e *Engine) getExpectedRate(linkRate float64, origin sourceLoad) float64 {
 	status := e.getLinkStatus()
 	if status == nil {
 		return linkRate
 	}
-	if measuredRate := float64(status.BytesPerSecond); status.HasWaitingDownloads || measuredRate > linkRate/2 || weight < maxShortWeight {
+	isShort := origin.weight < maxShortWeight && (origin.rate == 0 || origin.getSeconds() < maxShortDuration.Seconds())
+	if measuredRate := float64(status.BytesPerSecond); measuredRate > linkRate/2 || !status.ProbesLink && (status.HasWaitingDownloads || isShort) {
 		linkRate = max(measuredRate/busyRateDivisor, linkRate/maxRateDivisor)
 	}
 	return linkRate / float64(status.DownloadCount)
@@ -99,18 +111,43 @@ func (j *job) waitForAdmission(sourceSite string, needsLink func(*file) bool) {
 	demand := downloadclient.Demand{Size: size, SourceSite: sourceSite, SkipsWait: j.isInteractive || j.wasAdmitted.Load()}
 	var admitted <-chan struct{}
 	admitted, j.releaseLink = j.admission.AddDemand(demand)
-	for !demand.SkipsWait && j.ctx.Err() == nil {
+	if demand.SkipsWait {
+		return
+	}
+	if !j.waitInQueue(admitted) {
+		demand.SkipsWait = true
+		releaseQueued := j.releaseLink
+		_, j.releaseLink = j.admission.AddDemand(demand)
+		releaseQueued()
+	}
+	if j.ctx.Err() == nil {
 		j.progress.ReportProgress()
+		j.wasAdmitted.Store(true)
+		j.hasAdvanced.Store(true)
+	}
+}
+
+// waitInQueue returns false if j should start although admitted is still open.
+func (j *job) waitInQueue(admitted <-chan struct{}) bool {
+	startTime := time.Now()
+	advanceTime, advanceCount := startTime, j.admission.GetStatus().GetAdvanceCount()
+	for time.Since(advanceTime) < min(maxQueueStall, j.timeout/2) && time.Since(startTime) < maxQueueWait {
+		j.progress.ReportProgress()
+		if j.reportLinkWait != nil && time.Since(startTime) >= linkWaitReportDelay {
+			j.reportLinkWait()
+		}
 		select {
 		case <-admitted:
-			j.progress.ReportProgress()
-			j.wasAdmitted.Store(true)
-			j.hasAdvanced.Store(true)
-			return
-		case <-time.After(j.timeout / 4):
+			return true
 		case <-j.ctx.Done():
+			return true
+		case <-time.After(min(j.timeout/8, time.Second)):
+		}
+		if count := j.admission.GetStatus().GetAdvanceCount(); count != advanceCount {
+			advanceTime, advanceCount = time.Now(), count
 		}
 	}
+	return false
 }
 
 func (j *job) releaseAdmission() {

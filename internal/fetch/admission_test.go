@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,7 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/network/downloadclient"
 )
 
-// fakeAdmission admits each demand that waits after delay.
+// fakeAdmission admits each demand that waits after delay. Without a status, its queue advances every second.
 type fakeAdmission struct {
 	delay     time.Duration
 	status    *pb.DownloadStatus
@@ -31,7 +32,9 @@ func (a *fakeAdmission) AddDemand(demand downloadclient.Demand) (admitted <-chan
 	return channel, func() { a.heldCount.Add(-1) }
 }
 
-func (a *fakeAdmission) GetStatus() *pb.DownloadStatus { return a.status }
+func (a *fakeAdmission) GetStatus() *pb.DownloadStatus {
+	return cmp.Or(a.status, &pb.DownloadStatus{AdvanceCount: uint32(time.Now().Unix())})
+}
 
 func TestOnlyLargeReadsFromOtherSitesWaitForAdmission(t *testing.T) {
 	t.Parallel()
@@ -106,6 +109,72 @@ func TestSharedLinkAddsFragmentsOnlyToAnOriginSlowerThanTheOthers(t *testing.T) 
 					[2]uint64{test.declaredRate, test.declaredRate},
 				}, testTimeout)
 				engine.SetAdmission(&fakeAdmission{status: &pb.DownloadStatus{DownloadCount: downloadCount, BytesPerSecond: linkRate}}, "reader", false)
+				result := f.fetchWithEngine(t, engine, t.TempDir(), SourceAuto)
+				require.NoError(t, result.err)
+				require.Empty(t, result.failures)
+				require.Equal(t, test.usesFragments, f.callCounts["group"] > 0)
+			})
+		})
+	}
+}
+
+func TestWaitForAdmissionIsBoundedAndReported(t *testing.T) {
+	t.Parallel()
+	stalled := &pb.DownloadStatus{DownloadCount: 3, HasWaitingDownloads: true}
+	for name, test := range map[string]struct {
+		status                       *pb.DownloadStatus
+		delay, timeout, expectedWait time.Duration
+		expectedReportCount          int64
+	}{
+		"short wait":      {stalled, time.Second, time.Minute, time.Second, 0},
+		"default timeout": {stalled, 5 * time.Hour, time.Minute, 30 * time.Second, 1},
+		"short timeout":   {stalled, 5 * time.Hour, 4 * time.Second, 2 * time.Second, 0},
+		"long timeout":    {stalled, 5 * time.Hour, time.Hour, 30 * time.Second, 1},
+		"advancing queue": {nil, 5 * time.Hour, time.Minute, 10 * time.Minute, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f, admission := newFakeFederation(), &fakeAdmission{delay: test.delay, status: test.status}
+				f.addFile(1, "file", 2<<20)
+				engine := NewEngine(f, test.timeout)
+				engine.SetAdmission(admission, "reader", false)
+				var reportCount atomic.Int64
+				engine.SetLinkWaitReporter(func() { reportCount.Add(1) })
+				result := f.fetchWithEngine(t, engine, t.TempDir(), SourceAuto)
+				require.NoError(t, result.err)
+				require.Empty(t, result.failures)
+				require.InDelta(t, test.expectedWait.Seconds(), result.duration.Seconds(), 1.5)
+				require.Equal(t, test.expectedReportCount, reportCount.Load())
+				require.Zero(t, admission.heldCount.Load())
+			})
+		})
+	}
+}
+
+func TestIdleSharedLinkAddsFragmentsToASlowOrigin(t *testing.T) {
+	t.Parallel()
+	const linkRate, originRate = 12 * megabyte, megabyte / 2
+	for name, test := range map[string]struct {
+		size                                  int
+		hasWaiting, probesLink, usesFragments bool
+	}{
+		"long read":              {12 * megabyte, false, false, true},
+		"short read":             {4 * megabyte, false, false, false},
+		"short read that probes": {4 * megabyte, false, true, true},
+		"backlog":                {12 * megabyte, true, false, false},
+		"backlog and probe":      {12 * megabyte, true, true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFakeFederation()
+				f.addFile(1, "file", test.size)
+				f.protectEntries(t, 32<<20)
+				engine := NewEngine(&linkedFederation{
+					f, &modelLink{rate: linkRate}, &modelLink{rate: originRate}, &modelLink{rate: linkRate}, [2]uint64{linkRate, linkRate},
+				}, testTimeout)
+				engine.SetAdmission(&fakeAdmission{status: &pb.DownloadStatus{
+					DownloadCount: 2, BytesPerSecond: 2 * originRate, HasWaitingDownloads: test.hasWaiting, ProbesLink: test.probesLink,
+				}}, "reader", false)
 				result := f.fetchWithEngine(t, engine, t.TempDir(), SourceAuto)
 				require.NoError(t, result.err)
 				require.Empty(t, result.failures)

@@ -150,7 +150,11 @@ func (s *scheduler) getLinkRates() (reader, origin float64) {
 	if s.siteCount > 2 {
 		origin /= float64(s.siteCount)
 	}
-	return s.engine.getExpectedRate(reader, s.sumOriginWeights()), origin
+	load := sourceLoad{weight: float64(s.sumOriginWeights())}
+	if s.origin.hasSamples(minSampleCount) {
+		load.rate = s.origin.getRate(maxSampleCount)
+	}
+	return s.engine.getExpectedRate(reader, load), origin
 }
 
 func (s *scheduler) reportSiteCount(siteCount int) {

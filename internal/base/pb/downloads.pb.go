@@ -103,7 +103,11 @@ type DownloadStatus struct {
 	HasWaitingDownloads bool   `protobuf:"varint,4,opt,name=has_waiting_downloads,json=hasWaitingDownloads,proto3" json:"has_waiting_downloads,omitempty"`
 	// A download's sources start at the declared rate of the link divided by this. It exceeds download_count if the link seems
 	// slower than declared.
-	RateDivisor   uint32 `protobuf:"varint,5,opt,name=rate_divisor,json=rateDivisor,proto3" json:"rate_divisor,omitempty"`
+	RateDivisor uint32 `protobuf:"varint,5,opt,name=rate_divisor,json=rateDivisor,proto3" json:"rate_divisor,omitempty"`
+	// How often the queue has advanced for this download while it waited. Much smaller ones that pass it do not count.
+	AdvanceCount uint32 `protobuf:"varint,6,opt,name=advance_count,json=advanceCount,proto3" json:"advance_count,omitempty"`
+	// This download compares its origin with the declared link, to find out whether that is idle or slower than declared.
+	ProbesLink    bool `protobuf:"varint,7,opt,name=probes_link,json=probesLink,proto3" json:"probes_link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +177,20 @@ func (x *DownloadStatus) GetRateDivisor() uint32 {
 	return 0
 }
 
+func (x *DownloadStatus) GetAdvanceCount() uint32 {
+	if x != nil {
+		return x.AdvanceCount
+	}
+	return 0
+}
+
+func (x *DownloadStatus) GetProbesLink() bool {
+	if x != nil {
+		return x.ProbesLink
+	}
+	return false
+}
+
 var File_fedstore_v1_downloads_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_downloads_proto_rawDesc = "" +
@@ -184,14 +202,17 @@ const file_fedstore_v1_downloads_proto_rawDesc = "" +
 	"sourceSite\x12#\n" +
 	"\rreceived_size\x18\x03 \x01(\x04R\freceivedSize\x12\x1d\n" +
 	"\n" +
-	"is_running\x18\x04 \x01(\bR\tisRunning\"\xd9\x01\n" +
+	"is_running\x18\x04 \x01(\bR\tisRunning\"\x9f\x02\n" +
 	"\x0eDownloadStatus\x12\x1f\n" +
 	"\vis_admitted\x18\x01 \x01(\bR\n" +
 	"isAdmitted\x12%\n" +
 	"\x0edownload_count\x18\x02 \x01(\rR\rdownloadCount\x12(\n" +
 	"\x10bytes_per_second\x18\x03 \x01(\x04R\x0ebytesPerSecond\x122\n" +
 	"\x15has_waiting_downloads\x18\x04 \x01(\bR\x13hasWaitingDownloads\x12!\n" +
-	"\frate_divisor\x18\x05 \x01(\rR\vrateDivisor2Z\n" +
+	"\frate_divisor\x18\x05 \x01(\rR\vrateDivisor\x12#\n" +
+	"\radvance_count\x18\x06 \x01(\rR\fadvanceCount\x12\x1f\n" +
+	"\vprobes_link\x18\a \x01(\bR\n" +
+	"probesLink2Z\n" +
 	"\tDownloads\x12M\n" +
 	"\rAdmitDownload\x12\x1b.fedstore.v1.DownloadReport\x1a\x1b.fedstore.v1.DownloadStatus(\x010\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 

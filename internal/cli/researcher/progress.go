@@ -84,3 +84,7 @@ func (c commands) printOutcome(operationErr error, hasBegun bool, value any, tex
 func (c commands) printStoppedAgent(agent string) {
 	c.PrintMessage("fedstore: warning: agent %s is stopped, or cannot reach its gateway; waiting up to %v for it", agent, c.Timeout)
 }
+
+func (c commands) printLinkWait() {
+	c.PrintMessage("Waiting for earlier fetches that use this site's link")
+}

@@ -55,7 +55,7 @@ func (c commands) newCommand(usage, summary string, checkArguments cobra.Positio
 			}
 			defer opened.Close()
 			user := client.NewFromProfile(opened, client.Options{
-				Timeout: c.Timeout, ConfirmRefusals: true, ReportStoppedAgent: c.printStoppedAgent,
+				Timeout: c.Timeout, ConfirmRefusals: true, ReportStoppedAgent: c.printStoppedAgent, ReportLinkWait: c.printLinkWait,
 			})
 			defer user.Close()
 			return body(subcommand.Context(), user, arguments)

@@ -35,6 +35,8 @@ const (
 	// rate, but at least the declared one divided by maxRateReduction. A short one ends before its sessions have found the rate.
 	measurementDuration            = 2 * time.Second
 	rateHeadroom, maxRateReduction = 1.5, 20
+	// linkProbeDuration is how long one download has DownloadStatus.ProbesLink. It may have no durable copy to probe with.
+	linkProbeDuration = 10 * time.Second
 	// rateLifetime is the time constant of a rateMeter.
 	rateLifetime = time.Second
 	// reviewInterval bounds how often reports cause a search for a download to admit.
@@ -63,6 +65,9 @@ type download struct {
 	// admissionTime is zero while it waits.
 	arrivalTime, admissionTime, reportTime, progressTime time.Time
 	received                                             rateMeter
+	// linkProbeTime is when it last became the queue's prober, or zero.
+	linkProbeTime time.Time
+	advanceCount  uint32
 }
 
 func (d *download) isAdmitted() bool { return !d.admissionTime.IsZero() }
@@ -86,6 +91,8 @@ type queue struct {
 	// activeCount is that of the last review. waitingTime is since when each review has left a download waiting, or zero.
 	activeCount int
 	waitingTime time.Time
+	// prober is the active download that has DownloadStatus.ProbesLink, or nil.
+	prober *download
 }
 
 // addDownload returns a download of which the caller must call removeDownload.
@@ -127,7 +134,7 @@ func (q *queue) getStatus(current *download) *pb.DownloadStatus {
 	}
 	return &pb.DownloadStatus{
 		IsAdmitted: current.isAdmitted(), DownloadCount: uint32(q.activeCount), BytesPerSecond: uint64(rate),
-		HasWaitingDownloads: hasWaiting, RateDivisor: uint32(divisor),
+		HasWaitingDownloads: hasWaiting, RateDivisor: uint32(divisor), AdvanceCount: current.advanceCount, ProbesLink: current == q.prober,
 	}
 }
 
@@ -161,7 +168,13 @@ func (q *queue) reviewDownloads() {
 		selected.admissionTime, selected.progressTime, q.admissionTime = now, now, now
 		selected.signalChange()
 		active, waiting = append(active, selected), slices.Delete(waiting, index, index+1)
+		for otherIndex, other := range waiting {
+			if otherIndex >= index || other.size <= sizeClassFactor*selected.size {
+				other.advanceCount++
+			}
+		}
 	}
+	q.selectProber(now, active)
 	if len(active) != q.activeCount {
 		for _, current := range active {
 			current.signalChange()
@@ -172,6 +185,22 @@ func (q *queue) reviewDownloads() {
 		q.waitingTime = time.Time{}
 	} else if q.waitingTime.IsZero() {
 		q.waitingTime = now
+	}
+}
+
+// selectProber rotates among the reads of origins, and takes the latest of those that have not probed yet.
+func (q *queue) selectProber(now time.Time, active []*download) {
+	if slices.Contains(active, q.prober) && now.Sub(q.prober.linkProbeTime) < linkProbeDuration {
+		return
+	}
+	q.prober = nil
+	for _, current := range active {
+		if current.sourceSite != "" && (q.prober == nil || !current.linkProbeTime.After(q.prober.linkProbeTime)) {
+			q.prober = current
+		}
+	}
+	if q.prober != nil {
+		q.prober.linkProbeTime = now
 	}
 }
 

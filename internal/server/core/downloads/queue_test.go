@@ -2,6 +2,7 @@ package downloads
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -159,4 +160,44 @@ func TestSourcesStartBelowADeclaredRateThatTheLinkLacks(t *testing.T) {
 			require.LessOrEqual(t, totalRate, 1.01*maxRate)
 		})
 	}
+}
+
+func TestMuchSmallerDownloadsThatPassDoNotAdvanceTheQueue(t *testing.T) {
+	runFixture(t, linkRate, func(t *testing.T, f fixture) {
+		long := f.addDownloads(100, 1e9)
+		f.runReports(5*time.Second, 0.9*linkRate)
+		initialCount := f.getStatus(long[99]).AdvanceCount
+		short := f.addDownloads(10, 1e6)
+		for _, ended := range short[:5] {
+			f.removeDownload(ended)
+		}
+		require.EqualValues(t, 5, f.getStatus(short[9]).AdvanceCount)
+		require.Equal(t, initialCount, f.getStatus(long[99]).AdvanceCount)
+		for _, ended := range long[:slotCount] {
+			f.removeDownload(ended)
+		}
+		require.Greater(t, f.getStatus(long[99]).AdvanceCount, initialCount)
+	})
+}
+
+func TestReadsOfOriginsProbeTheLinkOneAtATime(t *testing.T) {
+	runFixture(t, linkRate, func(t *testing.T, f fixture) {
+		restore := f.addDownload("alice", &pb.DownloadReport{Size: 1e9})
+		var reads []*download
+		for range 3 {
+			reads = append(reads, f.addDownload("alice", &pb.DownloadReport{Size: 1e9, SourceSite: "north"}))
+		}
+		listProbing := func() []*download {
+			return slices.DeleteFunc(slices.Clone(f.downloads), func(current *download) bool { return !f.getStatus(current).ProbesLink })
+		}
+		var probing []*download
+		for range reads {
+			probing = append(probing, listProbing()...)
+			f.runReports(linkProbeDuration, linkRate/20)
+		}
+		require.ElementsMatch(t, reads, probing)
+		require.NotContains(t, probing, restore)
+		f.removeDownload(listProbing()[0])
+		require.Len(t, listProbing(), 1)
+	})
 }
