@@ -16,8 +16,6 @@ DURATIONS = $(CURDIR)/bin/test-durations.txt
 PYTHON_ENVIRONMENT = $(CURDIR)/bin/.python
 export FEDSTORE_TEST_PYTHON ?= $(wildcard $(PYTHON_ENVIRONMENT)/bin/python)
 export PATH := $(PATH):$(PYTHON_ENVIRONMENT)/bin
-# The seed of the property tests; 0 draws a new one.
-export RAPID_SEED ?= 9086663615757813845
 
 .PHONY: build chaos chaos-extended chaos-load chaos-rebalancing chaos-scenarios chaos-upgrade dist generate help known-issues model planted power-loss python race skew test test-short undone-fixes verify
 

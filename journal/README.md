@@ -47,6 +47,7 @@ names a Go test. The scripts of open bugs are in `test/knownissues`, and leave i
 - [A restore selects whole groups](decisions/restore-selection.md)
 - [A restore suspends access until it is confirmed](decisions/suspension.md)
 - [A salt in the label of a blob](decisions/label-salt.md)
+- [A second reader of changed tests](decisions/changed-tests.md)
 - [Admission of fetches at a site](decisions/download-admission.md)
 - [Admission of uploads at a site](decisions/upload-admission.md)
 - [An audit log that knows what it has lost](decisions/audit-losses.md)

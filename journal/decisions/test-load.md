@@ -20,4 +20,4 @@ The first cause follows from the scheduler's rules. The changes were not measure
 |---|---|---|
 | `TestFixturesKeepEveryKindOfState` | The fixtures of version 4 name the boot of their recording. After any other boot the agent rightly hashes recent files again, so the test always failed there | It replaces the boot, like the ctimes and inode numbers |
 | `TestDivergedReplicas` | One context of 2 minutes spanned about ten waits of up to 2 minutes each. With 24 clusters on two busy cores, each of 12 long cases made progress throughout, and failed at its last call | That call has its own context |
-| Five tests with a `--timeout` of 2 or 3 s | They required a message or an effect that precedes the timeout | They repeat the command until then. Each attempt must still fail |
+| Five tests with a `--timeout` of 2 or 3 s | They required a message or an effect that precedes the timeout | They first repeated the command until then, which was weaker. [Their replacements](changed-tests.md) judge the first reply |

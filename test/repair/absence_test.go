@@ -9,14 +9,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+	"github.com/fedstore/fedstore/test/virtual"
 )
 
+// TestCommandsExplainAnAbsentOrLostSite runs in virtual time, because two commands must get their replies within a --timeout of 3 s.
 func TestCommandsExplainAnAbsentOrLostSite(t *testing.T) {
 	t.Parallel()
-	const site = "site02"
 	topology := newTopology(6)
 	topology.Sites[4].Regions, topology.Sites[5].Regions = []string{"elsewhere"}, []string{"elsewhere"}
-	federation := simtest.Start(t, topology)
+	virtual.Run(t, topology, checkAbsentAndLostSite)
+}
+
+func checkAbsentAndLostSite(t *testing.T, federation *simtest.Federation) {
+	const site = "site02"
 	saveFiles(t, federation, "data", 1, 300<<10)
 	admin, disks := federation.GetAdminProfile(site), listDisks(t, federation, site)
 	used := disks[slices.IndexFunc(disks, func(listed disk) bool { return listed.UsedBytes > 0 })]
@@ -25,8 +30,10 @@ func TestCommandsExplainAnAbsentOrLostSite(t *testing.T) {
 	federation.RunAsAdmin(t, site, "site", "away", site, "--for", "1h")
 	assert.NoError(t, federation.RunJSON(t.Context(), admin, &struct{}{},
 		"disk", "add", filepath.Join(siteDirectory, "disk-new"), "--config", filepath.Join(siteDirectory, "config", "store.toml")))
-	federation.WaitForTimeoutMessage(t, "'fedstore site resume site02'", admin, "disk", "remove", used.ID, "--timeout", "3s")
-	federation.WaitForTimeoutMessage(t, "'fedstore site resume site02'", admin, "site", "leave", site, "--timeout", "3s")
+	removal := federation.RequireExit(t, 4, admin, "disk", "remove", used.ID, "--timeout", "3s")
+	assert.Contains(t, string(removal.Stderr), "'fedstore site resume site02'")
+	leave := federation.RequireExit(t, 4, admin, "site", "leave", site, "--timeout", "3s")
+	assert.Contains(t, string(leave.Stderr), "'fedstore site resume site02'")
 	secondLeave := federation.RequireExit(t, 1, federation.GetAdminProfile("site03"), "site", "leave", "site03")
 	assert.Contains(t, string(secondLeave.Stderr), "4 sites would remain")
 	federation.RunAsAdmin(t, site, "site", "resume", site)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+	"github.com/fedstore/fedstore/test/virtual"
 )
 
 type copyStatus struct {
@@ -98,6 +99,28 @@ func TestSavedFilesSurviveTwoLossesBesidesAStoreThatFailedBeforeTheExit(t *testi
 			return fmt.Errorf("the copy has %+v, expected that its release is cancelled before any upload", status)
 		}
 		return nil
+	})
+}
+
+// In virtual time, the first protect must cancel the release within its --timeout.
+func TestProtectThatCannotUploadCancelsTheReleasesOfLaterCollections(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, sim.NewTopology(5), func(t *testing.T, federation *simtest.Federation) {
+		c := &collection{Federation: federation, t: t}
+		c.runCommand(0, "project", "create", "running")
+		c.addToProject("running", "early", 100)
+		c.addToProject("running", "late", 8<<20)
+		c.runCommand(0, "protect", "running:")
+		for _, store := range []string{"site05-store", "site03-store", "site04-store"} {
+			require.NoError(t, c.KillTarget(t.Context(), store))
+		}
+		c.runCommand(0, "unprotect", "late:table")
+		require.Equal(t, copyStatus{}, c.getCopyStatus("late:table"))
+		c.WriteFiles(t, "early", map[string][]byte{"added": []byte("added")})
+		c.runCommand(0, "project", "add", "running", "early:added")
+		_, err := c.RunCommand(t.Context(), c.GetUserProfile(ownerSite), "protect", "running:", "--timeout", "3s")
+		require.Error(t, err, "two stores are left")
+		require.Equal(t, copyStatus{Unverified: true}, c.getCopyStatus("late:table"), "the release is cancelled before any upload")
 	})
 }
 

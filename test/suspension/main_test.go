@@ -1,4 +1,4 @@
-// Package suspension tests, on real processes, what a restore suspends and what each confirmation ends.
+// Package suspension tests what a restore suspends and what each confirmation ends.
 package suspension
 
 import (
@@ -13,6 +13,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+	"github.com/fedstore/fedstore/test/virtual"
 )
 
 func TestMain(m *testing.M) { simtest.RunTests(m) }
@@ -39,15 +40,28 @@ type federation struct {
 	confirmationFlags []string
 }
 
-// startFederation starts allSites. All are in the region "wide", and all but the last in "narrow".
-func startFederation(t *testing.T) *federation {
+// newTopology returns allSites. All are in the region "wide", and all but the last in "narrow".
+func newTopology() sim.Topology {
 	topology := sim.NewTopology(len(allSites))
 	topology.RoundTripMS, topology.RetentionPeriod = new(1.0), "2s"
 	for i := range topology.Sites {
 		topology.Sites[i].Regions = []string{"wide", "narrow"}
 	}
 	topology.Sites[len(allSites)-1].Regions = []string{"wide"}
-	f := &federation{Federation: simtest.Start(t, topology), t: t}
+	return topology
+}
+
+func startFederation(t *testing.T) *federation {
+	return populateFederation(t, simtest.Start(t, newTopology()))
+}
+
+// runInVirtualTime is for a test whose commands must get their replies within a --timeout of a few seconds.
+func runInVirtualTime(t *testing.T, test func(*testing.T, *federation)) {
+	virtual.Run(t, newTopology(), func(t *testing.T, started *simtest.Federation) { test(t, populateFederation(t, started)) })
+}
+
+func populateFederation(t *testing.T, started *simtest.Federation) *federation {
+	f := &federation{Federation: started, t: t}
 	f.root = f.WriteFiles(t, "data", map[string][]byte{"file": []byte("shared"), "other": []byte("other")})
 	f.runAs(ownerSite, "publish", f.root, "--name", "data")
 	f.runAs(ownerSite, "protect", "data:")

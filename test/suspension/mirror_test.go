@@ -10,7 +10,10 @@ import (
 
 func TestRestoredIndexAwaitsAScan(t *testing.T) {
 	t.Parallel()
-	f := startFederation(t)
+	runInVirtualTime(t, checkRestoredIndexAwaitsAScan)
+}
+
+func checkRestoredIndexAwaitsAScan(t *testing.T, f *federation) {
 	backup, output := f.takeBackup(), t.TempDir()
 	f.WriteFiles(t, "data", map[string][]byte{"later": []byte("later")})
 	f.runAs(ownerSite, "publish", f.root, "--name", "data")
@@ -18,8 +21,8 @@ func TestRestoredIndexAwaitsAScan(t *testing.T) {
 	f.restoreBackup(backup)
 	f.confirmSites(allSites...)
 
-	f.WaitForTimeoutMessage(t, "has not been scanned since the metadata was restored",
-		f.GetUserProfile(ownerSite), "fetch", "data:", output, "--mirror", "--timeout", "3s")
+	refusal := f.RequireExit(t, 4, f.GetUserProfile(ownerSite), "fetch", "data:", output, "--mirror", "--timeout", "3s")
+	require.Contains(t, string(refusal.Stderr), "has not been scanned since the metadata was restored")
 	f.runAs(ownerSite, "fetch", "data:", t.TempDir())
 
 	// The agent scans by itself after the confirmation.

@@ -1,21 +1,21 @@
 package suspension
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/dev/sim"
-	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
 func TestReadersOfAConfirmedCollectionAwaitItsScan(t *testing.T) {
 	t.Parallel()
-	f := startFederation(t)
+	runInVirtualTime(t, checkReadersAwaitTheScan)
+}
+
+func checkReadersAwaitTheScan(t *testing.T, f *federation) {
 	goneRoot := f.WriteFiles(t, "gone", map[string][]byte{"file": []byte("saved")})
 	f.runAs(ownerSite, "publish", goneRoot, "--name", "gone")
 	f.runAs(ownerSite, "protect", "gone:")
@@ -39,13 +39,8 @@ func TestReadersOfAConfirmedCollectionAwaitItsScan(t *testing.T) {
 	require.Contains(t, string(result.Stderr), "their readers wait")
 	require.Empty(t, f.RequireExit(t, exitUnavailable, reader, "cat", "data:other", "--timeout", "3s").Stdout)
 
-	simtest.WaitUntil(t, func() error { // On a slow machine, the timeout can precede the confirmation.
-		f.RequireExit(t, exitUnavailable, owner, "restore", "confirm", "--timeout", "2s")
-		if status := string(f.runAs(ownerSite, "restore", "status").Stdout); !strings.Contains(status, "confirmed collection gone") {
-			return errors.New(status)
-		}
-		return nil
-	})
+	f.RequireExit(t, exitUnavailable, owner, "restore", "confirm", "--timeout", "2s")
+	require.Contains(t, string(f.runAs(ownerSite, "restore", "status").Stdout), "confirmed collection gone")
 	f.runAs(ownerSite, "grant", "ungranted", sim.GetUser(readerSite))
 	require.Empty(t, f.RequireExit(t, exitUnavailable, reader, "cat", "ungranted:file", "--timeout", "3s").Stdout)
 

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -61,6 +62,9 @@ func (f *federation) requireRenewal(t *testing.T, site string) {
 	require.NotEqual(t, previous.Raw, user.Credentials.GetCertificate().Raw)
 }
 
+// noReplyPattern matches the message of a command whose timeout has preceded the first reply, as on a slow machine.
+var noReplyPattern = regexp.MustCompile(`context (canceled|deadline exceeded)\n$|if the cores have moved`)
+
 func TestStoppedUpgradeOffersOnlyWhatTheActivationNeeds(t *testing.T) {
 	runForEachRelease(t, obsoleteReleases, func(t *testing.T, previous release) {
 		const reader, lateSite, storeSite, absentSite = "site02", "site03", "site04", "site07"
@@ -70,8 +74,15 @@ func TestStoppedUpgradeOffersOnlyWhatTheActivationNeeds(t *testing.T) {
 		saved := f.saveJob(t, released, "data", originSite, reader, smallFiles)
 		requireRefusal := func(executable, site, cause string, arguments ...string) {
 			t.Helper()
-			withExecutable := simtest.Federation{Federation: f.WithExecutable(executable)}
-			withExecutable.WaitForTimeoutMessage(t, cause, f.GetUserProfile(site), append(arguments, "--timeout", "3s")...)
+			simtest.WaitUntil(t, func() error {
+				result, err := f.newRunner(t.Context(), executable, site)(exitUnavailable, append(arguments, "--timeout", "3s")...)
+				require.NoError(t, err)
+				if !bytes.Contains(result.Stderr, []byte(cause)) && noReplyPattern.Match(result.Stderr) {
+					return fmt.Errorf("fedstore %q printed %q, expected %q", arguments, result.Stderr, cause)
+				}
+				require.Contains(t, string(result.Stderr), cause, arguments)
+				return nil
+			})
 		}
 		requireRefusal(current, reader, "upgrade its fedstore binary", "ls")
 

@@ -7,4 +7,4 @@ kept the directory's other entries, and `TestScanEqualsReferenceAfterRandomChang
 withholds deletions and reports a failure. The property tests also drew a new seed in each run, so the case appeared only now and then.
 
 **Fix.** Only after such a history does the test accept failures. They must name absent paths, and the index must equal the reference once the deletions
-are confirmed. 2,100 further random cases passed. The Makefile now sets `RAPID_SEED` to the seed above for all property tests; `RAPID_SEED=0` draws new ones.
+are confirmed. 2,100 further random cases passed. Setting that seed for all property tests was [tried and undone](../../decisions/changed-tests.md).

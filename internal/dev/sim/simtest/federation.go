@@ -123,18 +123,6 @@ func (f *Federation) RequireExit(t testing.TB, expectedCode int, profile string,
 	return result
 }
 
-// WaitForTimeoutMessage repeats a command with a short --timeout until its message has expectedText, since on a slow
-// machine the timeout can precede the first reply. It requires exit code 4 of every attempt.
-func (f *Federation) WaitForTimeoutMessage(t testing.TB, expectedText, profile string, arguments ...string) {
-	t.Helper()
-	WaitUntil(t, func() error {
-		if message := f.RequireExit(t, 4, profile, arguments...).Stderr; !bytes.Contains(message, []byte(expectedText)) {
-			return fmt.Errorf("fedstore %q printed %q, expected %q", arguments, message, expectedText)
-		}
-		return nil
-	})
-}
-
 // RunAsUser runs a command as site's user and requires success.
 func (f *Federation) RunAsUser(t testing.TB, site string, arguments ...string) sim.CommandResult {
 	t.Helper()

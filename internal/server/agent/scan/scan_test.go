@@ -218,6 +218,7 @@ func TestScanEqualsReferenceAfterRandomChanges(t *testing.T) {
 				for _, path := range f.failures {
 					require.NotContains(r, f.listExpectedEntries(), path, "only a deletion may be withheld")
 				}
+				require.Subset(r, f.index, f.listExpectedEntries(), "the first scan must index every existing path")
 				require.NoError(r, f.runScan(Job{ConfirmDeletions: true}))
 			}
 			require.Equal(r, f.listExpectedEntries(), f.index)

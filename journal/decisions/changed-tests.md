@@ -1,0 +1,47 @@
+# A second reader of changed tests
+
+A model that had written none of these changes read every change to an existing test, fixture or harness since 9513161f.
+It asked whether each keeps its limits, timing, workload, seeds and assertions, and whether its reason holds.
+
+## Weaker, and replaced
+
+`68f3cb45` made five tests repeat a command with a `--timeout` of 2 or 3 s until its message or effect appeared. The reason holds: on a busy
+machine the timeout can precede the first reply. But a command that is right only at its second run passed too. That is a real
+risk for `disk remove`, `site leave`, `restore confirm` and `protect`, whose second run finds the state that the first has left.
+
+| Test | Now |
+|---|---|
+| `TestCommandsExplainAnAbsentOrLostSite`, `TestRestoredIndexAwaitsAScan`, `TestReadersOfAConfirmedCollectionAwaitItsScan` | Their original steps and single attempts, in virtual time |
+| `TestSavedFilesSurviveTwoLossesBesidesAStoreThatFailedBeforeTheExit` | It stays on real processes, with the repetition. `TestProtectThatCannotUploadCancelsTheReleasesOfLaterCollections` requires the cancellation of the first attempt, in virtual time |
+| `TestStoppedUpgradeOffersOnlyWhatTheActivationNeeds` | It needs released binaries, and so real time. It repeats only an attempt whose message shows that no core has answered. Timeouts of 1 to 300 ms produced those messages. Any other cause fails at once |
+
+`8f0a1e68` had two more:
+
+| Change | Why it was weaker | Now |
+|---|---|---|
+| The Makefile set `RAPID_SEED` | The property tests of 26 packages would repeat the same cases in every run. A new seed had just exposed a wrong test | They draw new seeds again |
+| `TestScanEqualsReferenceAfterRandomChanges` accepts withheld deletions after a history that equals a restore | That reason holds. But the confirming scan is a whole one, and would correct any error of a partial scan | The first scan must also have indexed every existing path. It passed with the seed that had failed, and 1,000 new cases |
+
+The four tests in virtual time passed 10 runs of 10. The reader wrote these replacements, so they have had no second reader.
+
+## As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `TestLostStripe` in virtual time | The same steps, timeout and assertions. `TestLostCopyIsReportedWhetherOrNotStoresAnswer` covers the race that it had shown |
+| `TestDivergedReplicas` | Each call keeps its limit of 2 minutes. Only the accidental limit on the sum of all waits is gone, which no promise states |
+| The whole-system model | Stricter for unstable copies, for a transfer's guests, and for a file that is named after its directory |
+| Its updating schedule | The workload now protects the user's other collections first, because a schedule pins only saved versions. So the model no longer meets an unsaved one; `TestSchedulePinsOnlySavedVersionsOutsideItsPath` does |
+| The model of projects | It expects the other of two results, as exactly, for [a fixed bug](../bugs/projects-and-snapshots/update_drops_deleted_file_added_by_name.md) |
+| `log-v5.digests` | Four lines, for the new rules of `cancel_job` and `delete_group`. No digest or fixture of versions 1 to 4 has changed |
+| `agent_cache` of the fixtures | It also replaces the recorded boot, and only where one is recorded. The assertions are the same |
+| `TestTimeoutOfItemChangesBoundsOnlyTheTimeWithoutProgress` | It calls `UpdateItems` with `OwnedOnly`, which skips a check of the version and uses the same stream and timer |
+| The queue of uploads, lookups, totals, ACLs and certificates | New arguments or names, and new cases. The totals' comparison with a full count includes the digest |
+| `GetSiteRelease` among the calls that a user may make | Intended, so that a refusal can name lagging nodes. The test requires that the reply has nothing else |
+| The fake admission of fetches | Its queue now advances, since a fetch no longer waits for a stalled one. A new test has the stalled case |
+| `AdmitDownload` among the unordered methods | Like `AdmitUpload`, it changes only a queue in memory |
+| The repair without margin, and `wget` | Stricter: exactly one group is rebuilt, and both forms of the URL run |
+| Two expected failures, of the console's selection and of a repeated restore | They now assert the right result, with more cases |
+| `make test`, the slots, process groups and `nice` | Every package still runs, and a failure of either half fails the target. The [lower load](test-load.md) is no test's workload |
+| 52 scripts deleted from `test/knownissues` | Each has an entry with a change of the code and a Go test that exists. The reader did not run them again. The entries of the console's selection and of full proxies state a remaining limit |
+| docs/promises.md | One row changed, and promises more: a deleted tag's symbolic links |
