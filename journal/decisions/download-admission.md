@@ -32,6 +32,7 @@ the senders' links are shared with other sites. A stream holds the slot, so a ki
 | Paused or stalled jobs | They do not count after 2 s. One that waits to retry a source releases its slot |
 | Slow sources or disks | A job below a quarter of the mean rate does not count. If all are slow, one more starts after 10 ms times the square of their number, and at least 1 s |
 | A job behind long ones of its size | It [starts anyway](../bugs/overload/fetch_waits_behind_long_fetches.md) once the queue has not advanced for 30 s |
+| Machines slower than the link | Jobs on the [machine with the fewest](../bugs/overload/fetches_crowd_on_few_machines.md) admitted ones come first |
 | Uplinks | Jobs from a site that no admitted job reads come first |
 | The gateway | Its reads count, but do not wait: S3 clients time out |
 

@@ -129,6 +129,14 @@ func getCaller(ctx context.Context) *caller {
 	return &caller{certificateError: errcode.New(errcode.Denied, "the call did not arrive on an authenticated connection")}
 }
 
+// GetCallerHost returns the address of the caller's machine, or an empty string.
+func GetCallerHost(ctx context.Context) (host string) {
+	if caller, isKnown := peer.FromContext(ctx); isKnown {
+		host, _, _ = net.SplitHostPort(caller.Addr.String())
+	}
+	return host
+}
+
 // RequirePeer returns the caller of a gRPC or bulk handler. It returns errcode.Denied if the
 // caller has none of roles, and errcode.Unavailable for a node whose site is lost or whose
 // certificate is not valid. Without roles, it accepts every role.

@@ -29,8 +29,9 @@ const (
 	// after probeDelay times the square of their number, since the link may instead be slower than declared, and at least
 	// after minProbeDelay, in which the previous one reports its rate.
 	probeDelay, minProbeDelay = 10 * time.Millisecond, time.Second
-	// Each admitted download of the same owner, or from the same site, defers a waiting one by this much in the order of arrival.
-	ownerDelay, sourceDelay = time.Minute, 5 * time.Second
+	// Each admitted download of the same owner, on the same machine, or from the same site, defers a waiting one by this
+	// much in the order of arrival. A machine may have only a fraction of the site's link.
+	ownerDelay, hostDelay, sourceDelay = time.Minute, time.Minute, 5 * time.Second
 	// Once downloads have waited for measurementDuration, the admitted ones divide at most rateHeadroom times the measured
 	// rate, but at least the declared one divided by maxRateReduction. A short one ends before its sessions have found the rate.
 	measurementDuration            = 2 * time.Second
@@ -58,8 +59,8 @@ func (m *rateMeter) addBytes(now time.Time, size float64) {
 }
 
 type download struct {
-	owner, sourceSite string
-	size              float64
+	owner, host, sourceSite string
+	size                    float64
 	// changed receives when the client should get its status.
 	changed chan struct{}
 	// admissionTime is zero while it waits.
@@ -96,10 +97,10 @@ type queue struct {
 }
 
 // addDownload returns a download of which the caller must call removeDownload.
-func (q *queue) addDownload(owner string, report *pb.DownloadReport) *download {
+func (q *queue) addDownload(owner, host string, report *pb.DownloadReport) *download {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	added := &download{owner: owner, sourceSite: report.SourceSite, changed: make(chan struct{}, 1), arrivalTime: time.Now()}
+	added := &download{owner: owner, host: host, sourceSite: report.SourceSite, changed: make(chan struct{}, 1), arrivalTime: time.Now()}
 	q.downloads = append(q.downloads, added)
 	q.applyReport(added, report)
 	q.reviewDownloads()
@@ -209,9 +210,10 @@ func (q *queue) selectDownload(now time.Time, active, waiting []*download) int {
 	rate, linkRate := q.received.getRate(now), q.getLinkRate()
 	var weight float64
 	var sizes []float64
-	ownerCounts, sourceCounts := map[string]time.Duration{}, map[string]time.Duration{}
+	ownerCounts, hostCounts, sourceCounts := map[string]time.Duration{}, map[string]time.Duration{}, map[string]time.Duration{}
 	for _, current := range active {
 		ownerCounts[current.owner]++
+		hostCounts[current.host]++
 		sourceCounts[current.sourceSite]++
 		if now.Sub(current.admissionTime) < stallTimeout || current.received.getRate(now) >= slowShare*rate/float64(len(active)) {
 			weight, sizes = weight+min(current.size, maxWeight), append(sizes, current.size)
@@ -224,7 +226,8 @@ func (q *queue) selectDownload(now time.Time, active, waiting []*download) int {
 
 	selectedIndex, selectedTime := -1, time.Time{}
 	for index, current := range waiting {
-		dueTime := current.arrivalTime.Add(ownerCounts[current.owner]*ownerDelay + sourceCounts[current.sourceSite]*sourceDelay)
+		delay := ownerCounts[current.owner]*ownerDelay + hostCounts[current.host]*hostDelay + sourceCounts[current.sourceSite]*sourceDelay
+		dueTime := current.arrivalTime.Add(delay)
 		hasSlot := hasFreeSlot || sizes[minSlotCount-1] > sizeClassFactor*current.size
 		if hasSlot && (selectedIndex < 0 || dueTime.Before(selectedTime)) {
 			selectedIndex, selectedTime = index, dueTime

@@ -28,7 +28,7 @@ func runFixture(t *testing.T, declaredRate float64, test func(*testing.T, fixtur
 // addDownloads gives each its own owner.
 func (f fixture) addDownloads(count int, size uint64) (added []*download) {
 	for range count {
-		added = append(added, f.addDownload(fmt.Sprint(len(f.downloads)), &pb.DownloadReport{Size: size}))
+		added = append(added, f.addDownload(fmt.Sprint(len(f.downloads)), "", &pb.DownloadReport{Size: size}))
 	}
 	return added
 }
@@ -135,16 +135,16 @@ func TestOtherOwnersAndSourcesComeFirst(t *testing.T) {
 	runFixture(t, linkRate, func(t *testing.T, f fixture) {
 		var added []*download
 		for range 100 {
-			added = append(added, f.addDownload("alice", &pb.DownloadReport{Size: 1e9, SourceSite: "north"}))
+			added = append(added, f.addDownload("alice", "", &pb.DownloadReport{Size: 1e9, SourceSite: "north"}))
 		}
-		sameSource := f.addDownload("bob", &pb.DownloadReport{Size: 1e9, SourceSite: "north"})
-		otherSource := f.addDownload("carol", &pb.DownloadReport{Size: 1e9, SourceSite: "south"})
+		sameSource := f.addDownload("bob", "", &pb.DownloadReport{Size: 1e9, SourceSite: "north"})
+		otherSource := f.addDownload("carol", "", &pb.DownloadReport{Size: 1e9, SourceSite: "south"})
 		f.removeDownload(added[0])
 		require.True(t, otherSource.isAdmitted())
 		require.False(t, sameSource.isAdmitted())
 		f.removeDownload(added[1])
 		require.True(t, sameSource.isAdmitted())
-		require.True(t, f.addDownload("alice", &pb.DownloadReport{Size: 1e9, IsRunning: true}).isAdmitted())
+		require.True(t, f.addDownload("alice", "", &pb.DownloadReport{Size: 1e9, IsRunning: true}).isAdmitted())
 	})
 }
 
@@ -182,10 +182,10 @@ func TestMuchSmallerDownloadsThatPassDoNotAdvanceTheQueue(t *testing.T) {
 
 func TestReadsOfOriginsProbeTheLinkOneAtATime(t *testing.T) {
 	runFixture(t, linkRate, func(t *testing.T, f fixture) {
-		restore := f.addDownload("alice", &pb.DownloadReport{Size: 1e9})
+		restore := f.addDownload("alice", "", &pb.DownloadReport{Size: 1e9})
 		var reads []*download
 		for range 3 {
-			reads = append(reads, f.addDownload("alice", &pb.DownloadReport{Size: 1e9, SourceSite: "north"}))
+			reads = append(reads, f.addDownload("alice", "", &pb.DownloadReport{Size: 1e9, SourceSite: "north"}))
 		}
 		listProbing := func() []*download {
 			return slices.DeleteFunc(slices.Clone(f.downloads), func(current *download) bool { return !f.getStatus(current).ProbesLink })
@@ -199,5 +199,25 @@ func TestReadsOfOriginsProbeTheLinkOneAtATime(t *testing.T) {
 		require.NotContains(t, probing, restore)
 		f.removeDownload(listProbing()[0])
 		require.Len(t, listProbing(), 1)
+	})
+}
+
+func TestMachinesWithTheFewestDownloadsComeFirst(t *testing.T) {
+	runFixture(t, linkRate, func(t *testing.T, f fixture) {
+		const hostCount, countPerHost = slotCount, 2 * slotCount
+		for index := range hostCount * countPerHost {
+			f.addDownload(fmt.Sprint(index), fmt.Sprint(index/countPerHost), &pb.DownloadReport{Size: 1e9, SourceSite: fmt.Sprint(index % 13)})
+			time.Sleep(time.Millisecond)
+		}
+		for _, ended := range slices.Clone(f.downloads[:slotCount]) {
+			f.removeDownload(ended)
+		}
+		admittedHosts := map[string]bool{}
+		for _, current := range f.downloads {
+			if current.isAdmitted() {
+				admittedHosts[current.host] = true
+			}
+		}
+		require.Len(t, admittedHosts, hostCount)
 	})
 }

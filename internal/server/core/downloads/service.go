@@ -48,7 +48,7 @@ func (s *service) AdmitDownload(stream pb.Downloads_AdmitDownloadServer) error {
 		return err
 	}
 	siteQueue := s.getQueue(caller.Site)
-	current := siteQueue.addDownload(caller.String(), report)
+	current := siteQueue.addDownload(caller.String(), transport.GetCallerHost(stream.Context()), report)
 	// A client that does not read blocks Send, so the slot ends with the reports.
 	ended := make(chan error, 1)
 	go func() {

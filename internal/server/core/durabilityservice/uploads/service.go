@@ -7,16 +7,14 @@ package uploads
 import (
 	"cmp"
 	"context"
-	"net"
 	"sync"
 	"time"
-
-	"google.golang.org/grpc/peer"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/bandwidth"
 	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers"
 	"github.com/fedstore/fedstore/internal/server/node"
 )
@@ -54,7 +52,7 @@ func (s *service) AdmitUpload(ctx context.Context, request *pb.AdmitUploadReques
 	declaredRate := s.trust.GetSite(publisher.Site).GetLinkBytesPerSecond()
 	siteQueue.observeLink(consensusSize, declaredRate == 0)
 	linkRate := cmp.Or(declaredRate, bandwidth.DefaultLinkBytesPerSecond)
-	if admitted := siteQueue.updateUpload(publisher, getCallerHost(ctx), request, linkRate); request.State != pb.AdmitUploadRequest_STATE_ENDED {
+	if admitted := siteQueue.updateUpload(publisher, transport.GetCallerHost(ctx), request, linkRate); request.State != pb.AdmitUploadRequest_STATE_ENDED {
 		select {
 		case <-admitted:
 			response.IsAdmitted, response.PacedBytesPerSecond = true, siteQueue.getPacedRate(publisher.Id, request.StripeId)
@@ -63,12 +61,4 @@ func (s *service) AdmitUpload(ctx context.Context, request *pb.AdmitUploadReques
 	}
 	response.SenderCount = siteQueue.countSenders()
 	return response, nil
-}
-
-// getCallerHost returns the address of the caller's machine, or an empty string.
-func getCallerHost(ctx context.Context) (host string) {
-	if caller, isKnown := peer.FromContext(ctx); isKnown {
-		host, _, _ = net.SplitHostPort(caller.Addr.String())
-	}
-	return host
 }
