@@ -219,12 +219,12 @@ func (c commands) newStatCommand() *cobra.Command {
 			}
 			value := toEntryJSON(entry)
 			value.StalenessMs = new(staleness.Milliseconds())
-			result, durability := struct {
-				entryJSON
-				Durable *bool `json:"durable,omitempty"`
-			}{value, &value.Durable}, formatDurability(value)
+			result, durability := any(value), formatDurability(value)
 			if entry.HasEntries && entry.Totals == nil { // A core of release 6960906 does not tell.
-				result.Durable, durability = nil, ""
+				result, durability = struct {
+					entryJSON
+					Durable *bool `json:"durable,omitempty"`
+				}{entryJSON: value}, ""
 			}
 			var lines []string
 			for _, field := range [][2]string{
