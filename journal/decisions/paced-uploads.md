@@ -46,6 +46,23 @@ At full size each of a site's 18 machines had a nineteenth of its link. Admissio
 It now prefers the machine with the fewest uploads, by the address of its calls, and gives each two while less than 85% of the link is in use. Raising the two thirds for all would
 add uploads at a site with one machine, where they gain nothing.
 
+## A link that is faster than declared
+
+The first design never exceeded the declared rate, which [a tester showed](../bugs/overload/low_declared_link_caps_protects.md). The bytes of the uploads that start and end within an interval
+are a lower bound of the link's rate. Above 110% of the declaration, the link counts as undeclared for a minute, which costs at most the 7% below.
+The first, unpaced uploads often show that. Otherwise a probe does: a backlog of at least 5 s sends 3 s of its schedule without delay. Its uploads keep their slots until their
+bytes are due, because the 8% of idle link would need over half a minute to drain their queue.
+
+| 300 uploads of 3 MB in virtual time; the link is declared as | Time ÷ limit before | After |
+|---|--:|--:|
+| A half of its rate | 2.18 | Below 1.1, as for a tenth and a hundredth |
+| Its rate | 1.09 ± 0.03 | The same |
+
+With a correct declaration, `bench/overload/one_machine.sh` (6 sites of 50 Mbit/s, 30 jobs each, one run each, load average 390) took 32.9 s before and after.
+A site sent 177 and 176 MB, of which 1.3 and 1.4% were retransmitted, and the slowest `cat` took 3.1 and 2.3 s. The run with 144 jobs was not repeated.
+
+A controller that raises the rate until uploads become late was not built, since lateness also includes the stores' syncs.
+
 ## The edges, and what remains
 
 Seventy jobs with 300 MB in all, at one site with 100 Mbit/s; one run each. No job failed.

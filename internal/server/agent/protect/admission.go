@@ -2,6 +2,7 @@ package protect
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -48,7 +49,8 @@ func (u *stripeUpload) waitForSlot(ctx context.Context) (release func()) {
 	for {
 		if response, err := reportState(ctx, pb.AdmitUploadRequest_STATE_WAITING, 0); err != nil || response.GetIsAdmitted() {
 			if rate := response.GetPacedBytesPerSecond(); rate > 0 {
-				u.encoder.schedule = &sendSchedule{start: time.Now(), groupCount: geometry.GetGroupCount(), bytesPerSecond: float64(rate)}
+				u.encoder.schedule = &sendSchedule{start: time.Now(), groupCount: geometry.GetGroupCount()}
+				u.encoder.schedule.bytesPerSecond.Store(rate)
 			}
 			break
 		}
@@ -62,7 +64,10 @@ func (u *stripeUpload) waitForSlot(ctx context.Context) (release func()) {
 			return float64(u.sentBytes.Load()) / max(time.Since(start), time.Millisecond).Seconds()
 		}
 		for timing.Sleep(slotContext, slotRenewalInterval) == nil {
-			_, _ = reportState(callContext, pb.AdmitUploadRequest_STATE_SENDING, getRate())
+			response, _ := reportState(callContext, pb.AdmitUploadRequest_STATE_SENDING, getRate())
+			if rate := response.GetPacedBytesPerSecond(); rate > 0 && u.isPaced() {
+				u.encoder.schedule.bytesPerSecond.Store(rate)
+			}
 		}
 		_, _ = reportState(callContext, pb.AdmitUploadRequest_STATE_ENDED, getRate())
 	}()
@@ -71,14 +76,15 @@ func (u *stripeUpload) waitForSlot(ctx context.Context) (release func()) {
 
 // sendSchedule paces the groups of a stripe evenly. A stream that has fallen behind, as during its handshake, catches up.
 type sendSchedule struct {
-	start          time.Time
-	groupCount     int
-	bytesPerSecond float64
+	start      time.Time
+	groupCount int
+	// bytesPerSecond rises if the core finds that the link is faster than declared.
+	bytesPerSecond atomic.Uint64
 }
 
 // waitForPiece returns how many bytes a group that has sent sentSize may write next. The groups take turns.
 func (s *sendSchedule) waitForPiece(ctx context.Context, groupIndex int, sentSize uint64) (pieceSize int, err error) {
-	groupRate := s.bytesPerSecond / float64(s.groupCount)
+	groupRate := float64(s.bytesPerSecond.Load()) / float64(s.groupCount)
 	pieceSize = max(int(groupRate*pacingInterval.Seconds()), minPacedSize)
 	dueSeconds := float64(sentSize+uint64(pieceSize*groupIndex/s.groupCount)) / groupRate
 	if delay := time.Duration(dueSeconds*float64(time.Second)) - time.Since(s.start); delay > 0 {

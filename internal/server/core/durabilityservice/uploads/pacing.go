@@ -1,6 +1,11 @@
 package uploads
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/network/bandwidth"
+)
 
 // A multipath session needs several connections and a few round trips to find its rate, and most uploads of a busy site
 // are shorter than that. The core therefore gives each a fixed rate, and its slot to the next when its last byte is due.
@@ -14,6 +19,8 @@ const (
 	backlogFactor = 3
 	// consensusInterval is the least time over which the rate of the core's own traffic is measured.
 	consensusInterval = time.Second
+	// unlimitedRate, in bytes per second, delays nothing, so only the bound on the uploads' count applies.
+	unlimitedRate = 30 * bandwidth.DefaultLinkBytesPerSecond
 )
 
 // pacingState has rates in bytes per second.
@@ -23,7 +30,7 @@ type pacingState struct {
 	// consensusRate was measured when the core had sent consensusSize bytes, at consensusTime.
 	consensusRate, consensusSize uint64
 	consensusTime                time.Time
-	// isLinkUndeclared makes the rates too high to delay anything, so only the bound on the uploads' count applies.
+	// isLinkUndeclared gives every paced upload unlimitedRate.
 	isLinkUndeclared bool
 }
 
@@ -45,33 +52,82 @@ func (q *queue) observeLink(consensusSize uint64, isUndeclared bool) {
 
 // scheduleUploads gives rates to those of the newly admitted uploads that should be paced. It requires q.mutex.
 func (q *queue) scheduleUploads(admitted []*upload, linkBytesPerSecond uint64, now time.Time) {
-	var senderCount, backlogSize uint64
+	var senderCount, backlogSize, scheduledSize uint64
 	for _, current := range q.uploads {
 		if !current.isAdmitted {
 			backlogSize += current.sendSize
 		} else if current.hasSlot(now) && !current.isLimitedLocally {
 			senderCount++
+			scheduledSize += min(uint64(float64(current.pacedRate)*max(current.scheduleEnd.Sub(now), 0).Seconds()), current.sendSize)
 		}
 	}
 	siteRate := linkBytesPerSecond / 100 * payloadPercent
 	siteRate -= min(q.pacing.consensusRate, siteRate/2)
-	if q.pacing.isLinkUndeclared {
-		siteRate *= 100
-	}
+	isRateUnknown := q.pacing.isLinkUndeclared || q.probe.isLinkFaster(linkBytesPerSecond, now)
 	for _, current := range admitted {
 		isShort := current.hasWaited && current.sendSize <= maxShortSize
 		if current.sendSize == 0 || current.isLarge || !q.hasOtherPublisher(current.publisherID) ||
 			!isShort && backlogSize/backlogFactor < current.sendSize {
 			continue
 		}
+		if !isRateUnknown && q.probe.isDue(now) && getSendDuration(backlogSize, siteRate) >= minProbeBacklog {
+			q.probe.start, q.probe.end = now, now.Add(min(getSendDuration(scheduledSize, siteRate), probeDuration/2))
+		}
+		isProbe := !isRateUnknown && q.probe.isOpen(now)
 		current.pacedRate = max(siteRate/senderCount, 1)
-		duration := time.Duration(float64(current.sendSize) / float64(current.pacedRate) * float64(time.Second))
-		current.scheduleEnd = now.Add(duration)
-		time.AfterFunc(duration, func() {
-			q.mutex.Lock()
-			defer q.mutex.Unlock()
-			q.admitUploads(linkBytesPerSecond)
-		})
+		if isProbe {
+			current.probeEnd = now.Add(getSendDuration(current.sendSize, current.pacedRate))
+			q.probe.end = q.probe.end.Add(getSendDuration(current.sendSize, siteRate))
+		}
+		if isProbe || isRateUnknown {
+			current.pacedRate = unlimitedRate
+		}
+		q.setScheduleEnd(current, now.Add(getSendDuration(current.sendSize, current.pacedRate)), linkBytesPerSecond)
+		if isProbe && !q.probe.isOpen(now) {
+			q.drainProbe(linkBytesPerSecond)
+		}
+	}
+}
+
+func getSendDuration(size, bytesPerSecond uint64) time.Duration {
+	return time.Duration(float64(size) / float64(max(bytesPerSecond, 1)) * float64(time.Second))
+}
+
+// setScheduleEnd passes the slot of current on at end. It requires q.mutex.
+func (q *queue) setScheduleEnd(current *upload, end time.Time, linkBytesPerSecond uint64) {
+	current.scheduleEnd = end
+	time.AfterFunc(time.Until(end), func() {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.admitUploads(linkBytesPerSecond)
+	})
+}
+
+// drainProbe keeps the slots of a probe's uploads until their bytes are due at the declared rate, so that they leave no
+// standing queue on a link of that rate. It requires q.mutex.
+func (q *queue) drainProbe(linkBytesPerSecond uint64) {
+	for _, current := range q.uploads {
+		if current.probeEnd.After(q.probe.start) {
+			q.setScheduleEnd(current, slices.MaxFunc([]time.Time{current.probeEnd, q.probe.end}, time.Time.Compare), linkBytesPerSecond)
+		}
+	}
+}
+
+// measureUpload takes the mean rate of an upload that ended now. If the link is faster than declared, it ends all
+// schedules. It requires q.mutex.
+func (q *queue) measureUpload(ended *upload, bytesPerSecond, linkBytesPerSecond uint64, now time.Time) {
+	q.probe.addDelivery(ended, bytesPerSecond, linkBytesPerSecond, now)
+	maxRate := linkBytesPerSecond
+	if q.probe.isLinkFaster(linkBytesPerSecond, now) {
+		maxRate = max(maxRate, bandwidth.DefaultLinkBytesPerSecond)
+		for _, current := range q.uploads {
+			if current.pacedRate > 0 {
+				current.pacedRate, current.scheduleEnd = unlimitedRate, now
+			}
+		}
+	}
+	if ended.pacedRate > 0 {
+		q.pacing.addUploadRate(min(bytesPerSecond, maxRate))
 	}
 }
 

@@ -44,12 +44,15 @@ type upload struct {
 	bytesPerSecond *uint64
 	expiry         time.Time
 	// sendSize is 0 if the agent is of an earlier release, which cannot be paced.
-	sendSize    uint64
-	hasWaited   bool
-	arrivalTime time.Time
+	sendSize      uint64
+	hasWaited     bool
+	arrivalTime   time.Time
+	admissionTime time.Time
 	// pacedRate is 0, or in bytes per second. A paced upload gives up its slot at scheduleEnd, when it should have sent its last byte.
 	pacedRate   uint64
 	scheduleEnd time.Time
+	// probeEnd is zero, or the scheduleEnd that the upload would have if it were not part of a probe.
+	probeEnd time.Time
 }
 
 // hasSlot is false for a paced upload that only waits for its stores, or is late.
@@ -62,6 +65,7 @@ type queue struct {
 	mutex   sync.Mutex
 	uploads []*upload
 	pacing  pacingState
+	probe   probeState
 	// endTimes has, by isLarge, when an upload last ended.
 	endTimes map[bool]time.Time
 }
@@ -93,8 +97,8 @@ func (q *queue) updateUpload(publisher *pb.Publisher, host string, request *pb.A
 			q.endTimes = map[bool]time.Time{}
 		}
 		q.endTimes[current.isLarge] = now
-		if current.pacedRate > 0 {
-			q.pacing.addUploadRate(min(request.BytesPerSecond, linkBytesPerSecond))
+		if current.isAdmitted {
+			q.measureUpload(current, request.BytesPerSecond, linkBytesPerSecond, now)
 		}
 	default:
 		if current.sendSize > 0 && current.sendSize <= maxUnqueuedSize && !q.hasOtherPublisher(publisher.Id) {
@@ -147,7 +151,7 @@ func (q *queue) countSenders() uint32 {
 
 func (u *upload) admitUpload() {
 	if !u.isAdmitted {
-		u.isAdmitted = true
+		u.isAdmitted, u.admissionTime = true, time.Now()
 		close(u.admitted)
 	}
 }
