@@ -17,9 +17,16 @@ import (
 func ReadStream[Message any, Stream interface{ Recv() (Message, error) }](
 	ctx context.Context, timeout time.Duration, open func(context.Context) (Stream, error), visit func(Message) error,
 ) error {
+	return ReadExtendedStream(ctx, timeout, nil, open, visit)
+}
+
+// ReadExtendedStream is ReadStream, but waits beyond timeout while extend permits it.
+func ReadExtendedStream[Message any, Stream interface{ Recv() (Message, error) }](
+	ctx context.Context, timeout time.Duration, extend ExtendFunc, open func(context.Context) (Stream, error), visit func(Message) error,
+) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(timeout, func() { cancel(errcode.New(errcode.Unavailable, "no progress for %s", timeout)) })
+	timer := StartTimer(ctx, cancel, timeout, extend)
 	defer timer.Stop()
 	for failureCount := 0; ; failureCount++ {
 		stream, err := open(ctx)
@@ -30,7 +37,7 @@ func ReadStream[Message any, Stream interface{ Recv() (Message, error) }](
 				if err := visit(message); err != nil {
 					return err
 				}
-				timer.Reset(timeout)
+				timer.Restart()
 				failureCount = 0
 			}
 		}

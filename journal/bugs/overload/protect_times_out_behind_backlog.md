@@ -7,8 +7,9 @@
 **Cause.** Each call had 45 s, however fast the log advanced meanwhile.
 
 **Fix.** If no core has failed the call, and the core applies at least ten entries a second, the agent repeats it with 5 minutes. That counts as progress only while the log keeps that rate.
-The calls that open and commit a snapshot's stage still have 45 s. The run was not repeated.
+That covers reservations, commits, links to blobs and the opening of a stage. The streams that fill and commit a stage are not repeated, but wait up to 5 more minutes under the same conditions.
+The run was not repeated.
 
-**Test.** `TestCommitOutlastsItsTimeoutOnlyBehindAnAdvancingLog`.
+**Tests.** `TestCommitOutlastsItsTimeoutOnlyBehindAnAdvancingLog`, `TestStageOutlastsItsTimeoutOnlyBehindAnAdvancingLog`.
 
 **Cost.** Such a timeout is reported 2 to 6 s later if the log is idle, and its command is proposed twice if not.

@@ -65,7 +65,7 @@ func (p *jobPipeline) linkFiles(ctx context.Context, files []*sourceFile) error 
 		request.UnstablePaths = p.job.appendIfUnstable(request.UnstablePaths, file.version)
 	}
 	p.session.mayBeOpen.Store(true)
-	response, err := CallCore(ctx, p.blobs.LinkCopies, request)
+	response, err := CallBehindBacklog(ctx, p.session.getBacklog(), p.blobs.LinkCopies, request)
 	if err != nil {
 		return fmt.Errorf("link %d files to their blobs: %w", len(files), err)
 	}

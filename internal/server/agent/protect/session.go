@@ -93,11 +93,11 @@ func (s *session) reserveStripe(ctx context.Context, plan *stripePlan, regionVer
 		RegionVersion: regionVersion, Paths: paths, FormatVersion: plan.formatVersion,
 		PayloadSizes: []uint64{payloadSize}, AvoidSites: s.sites.ListPenalized(), ExcludeSites: excludedSites,
 	}
-	response, err := callBehindBacklog(ctx, s, s.durability.ReserveStripes, request)
+	response, err := CallBehindBacklog(ctx, s.getBacklog(), s.durability.ReserveStripes, request)
 	if len(excludedSites) > 0 && errcode.Get(err) == errcode.Placement {
 		// A narrower layout needs more pledged bytes, so the write may fit only with the excluded sites.
 		request.RequestId, request.ExcludeSites = []byte(rand.Text()), nil
-		response, err = callBehindBacklog(ctx, s, s.durability.ReserveStripes, request)
+		response, err = CallBehindBacklog(ctx, s.getBacklog(), s.durability.ReserveStripes, request)
 	}
 	if err == nil && (len(response.GetStripes()) != 1 || response.GetStripes()[0].GetPayloadSize() != payloadSize) {
 		return nil, errcode.New(errcode.Other, "the core reserved %d stripes, expected one of %d bytes", len(response.GetStripes()), payloadSize)
@@ -122,12 +122,12 @@ func (s *session) excludeFailedSites(stripeID uint64) bool {
 func (s *session) reassignGroup(ctx context.Context, request *pb.ReassignGroupsRequest) (*pb.GetStripeResponse, error) {
 	request.SessionId, request.RequestId = s.template.SessionId, []byte(rand.Text())
 	request.AvoidSites = s.sites.ListPenalized()
-	return callBehindBacklog(ctx, s, s.durability.ReassignGroups, request)
+	return CallBehindBacklog(ctx, s.getBacklog(), s.durability.ReassignGroups, request)
 }
 
 func (s *session) commitStripe(ctx context.Context, request *pb.CommitStripeRequest) (*pb.CommitStripeResponse, error) {
 	request.SessionId, request.Purpose = s.template.SessionId, s.template.Purpose
-	return callBehindBacklog(ctx, s, s.durability.CommitStripe, request)
+	return CallBehindBacklog(ctx, s.getBacklog(), s.durability.CommitStripe, request)
 }
 
 func (s *session) abortStripe(ctx context.Context, stripeID uint64) error {

@@ -26,8 +26,13 @@ const (
 // markProtectedPaths keeps an unprotect that timed out earlier from releasing paths later. It must precede the
 // comparison of paths with their copies, which then sees any release that came first.
 func (j *protectJob) markProtectedPaths(ctx context.Context, request *pb.MarkProtectedPathsRequest) error {
-	_, err := protect.CallCore(ctx, pb.NewDurabilityClient(j.service.runtime.Core).MarkProtectedPaths, request)
+	backlog := j.getBacklog()
+	_, err := protect.CallBehindBacklog(ctx, backlog, backlog.Durability.MarkProtectedPaths, request)
 	return err
+}
+
+func (j *protectJob) getBacklog() protect.Backlog {
+	return protect.Backlog{Durability: pb.NewDurabilityClient(j.service.runtime.Core), ReportActivity: func() { j.reporter.workCount.Add(1) }}
 }
 
 // fileBatch passes files to send in batches.

@@ -49,6 +49,7 @@ type snapshotWriter struct {
 	target    *protectTarget
 	policy    *regions.Policy
 	snapshots pb.SnapshotsClient
+	backlog   protect.Backlog
 	// firstStageID is the log index from which the protect leaves out what is released.
 	firstStageID uint64
 	// releasedLinkTargets are the released paths that overlap a scanned link target.
@@ -66,7 +67,7 @@ type snapshotWriter struct {
 func (j *protectJob) saveSnapshot(ctx context.Context, target *protectTarget, policy *regions.Policy) (err error) {
 	w := &snapshotWriter{
 		protectJob: j, target: target, policy: policy, firstStageID: j.attempt.LogIndex,
-		snapshots: pb.NewSnapshotsClient(j.service.runtime.Core), releasedLinkTargets: map[string]bool{},
+		snapshots: pb.NewSnapshotsClient(j.service.runtime.Core), backlog: j.getBacklog(), releasedLinkTargets: map[string]bool{},
 	}
 	if j.service.isVersionActive(version.V4) {
 		w.unleased = &unleasedPaths{paths: map[string]bool{}}
@@ -114,9 +115,7 @@ func isSuperseded(err error) bool {
 }
 
 func (w *snapshotWriter) openStage(ctx context.Context) (*pb.OpenStageResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, stageTimeout)
-	defer cancel()
-	stage, err := w.snapshots.OpenStage(ctx, &pb.OpenStageRequest{
+	stage, err := protect.CallBehindBacklog(ctx, w.backlog, w.snapshots.OpenStage, &pb.OpenStageRequest{
 		CollectionId: w.target.Collection.Id, RequestId: []byte(rand.Text()), Path: w.target.Path,
 		RetainUntilNs: w.request.RetainUntilNs, FirstStageId: w.firstStageID,
 	})
@@ -249,11 +248,13 @@ func (w *snapshotWriter) commitBehindStripes(ctx context.Context, stageID uint64
 	}
 	// After the commit, a repeated call would find nothing to count.
 	w.reporter.sendCommittingCounts(uploads.expectedFileCount, uploads.expectedBytes)
-	ctx, cancel := context.WithTimeout(ctx, stageTimeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	observeRefusal, extend := w.backlog.WatchStream()
+	defer watchdog.StartTimer(ctx, cancel, stageTimeout, extend).Stop()
 	stream, err := w.snapshots.CommitSnapshot(ctx, &pb.CommitSnapshotRequest{
 		CollectionId: w.target.Collection.Id, StageId: stageID, CommittingStripeIds: stripeIDs,
-	})
+	}, observeRefusal)
 	if err != nil {
 		return nil
 	}
@@ -341,15 +342,16 @@ func (w *snapshotWriter) callStageScan(
 	observeAttempt := grpc.OnFinish(func(err error) { isInterrupted.CompareAndSwap(false, err != nil) })
 	// The attempts share a connection, because that remembers which cores have failed.
 	snapshots := pb.NewSnapshotsClient(w.service.runtime.Core.WithLane(collections.BulkLane))
+	observeRefusal, extend := w.backlog.WatchStream()
 	var restarts watchdog.RestartTracker
 	open := func(ctx context.Context) (pb.Snapshots_StageScanClient, error) {
 		restarts.BeginAttempt()
 		beginCall()
 		request.IsRetry, callCount = callCount > 0, callCount+1
-		return snapshots.StageScan(ctx, request, observeAttempt)
+		return snapshots.StageScan(ctx, request, observeAttempt, observeRefusal)
 	}
 	for {
-		err := watchdog.ReadStream(ctx, stageTimeout, open, func(progress *pb.StageScanProgress) error {
+		err := watchdog.ReadExtendedStream(ctx, stageTimeout, extend, open, func(progress *pb.StageScanProgress) error {
 			if restarts.RecordPosition(progress.PathCount) == 0 {
 				w.service.registry.GetState(w.target.Collection.Name).WorkCount.Add(1)
 			}
@@ -369,11 +371,12 @@ func (w *snapshotWriter) commitStage(ctx context.Context, stageID uint64) error 
 		isInterrupted.CompareAndSwap(false, err != nil)
 		w.reporter.recordAttempt(err)
 	})
+	observeRefusal, extend := w.backlog.WatchStream()
 	request := &pb.CommitSnapshotRequest{CollectionId: w.target.Collection.Id, StageId: stageID}
 	open := func(ctx context.Context) (pb.Snapshots_CommitSnapshotClient, error) {
-		return w.snapshots.CommitSnapshot(ctx, request, observeAttempt)
+		return w.snapshots.CommitSnapshot(ctx, request, observeAttempt, observeRefusal)
 	}
-	return watchdog.ReadStream(ctx, stageTimeout, open, func(progress *pb.CommitSnapshotProgress) error {
+	return watchdog.ReadExtendedStream(ctx, stageTimeout, extend, open, func(progress *pb.CommitSnapshotProgress) error {
 		if err := w.recordCommit(progress); err != nil {
 			return err
 		}
