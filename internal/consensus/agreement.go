@@ -22,7 +22,7 @@ const (
 )
 
 func (n *Node) loadMismatches() (err error) {
-	n.comparison.peers = map[string]*peerComparison{}
+	n.comparison.peers, n.comparison.demands = map[string]*peerComparison{}, map[demandKey][]*demand{}
 	n.comparison.mismatches, err = n.store.LoadMismatches()
 	return err
 }
@@ -42,7 +42,7 @@ func (n *Node) updateComparison(change func()) {
 	c := &n.comparison
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	defer c.changed.wakeWaiters()
+	defer c.resolveDemands()
 	previous := c.mismatches
 	change()
 	for _, site := range n.registry.Load().GetSites() {
@@ -103,7 +103,7 @@ func (n *Node) WaitMajorityAgreement(ctx context.Context, group raftgroup.ID, in
 	if err := n.WaitApplied(ctx, group, index); err != nil || n.GetVersion(group) < version.V2 {
 		return err
 	}
-	d := &demand{group: group, index: index, sites: n.GetStatus(group).Voters}
+	d := &demand{kind: majorityDemand, group: group, index: index, sites: n.GetStatus(group).Voters}
 	return n.waitAgreement(ctx, d, func() (bool, error) { return n.hasMajority(d), n.CheckNotDissenting() })
 }
 
@@ -113,7 +113,7 @@ func (n *Node) WaitReadAgreement(ctx context.Context, group raftgroup.ID, index 
 	if err := n.WaitApplied(ctx, group, index); err != nil || n.GetVersion(group) < version.V2 {
 		return err
 	}
-	d := &demand{group: group, index: index, sites: n.GetStatus(group).Voters}
+	d := &demand{kind: readDemand, group: group, index: index, sites: n.GetStatus(group).Voters}
 	check := func() (bool, error) { return n.hasMajority(d) || n.areSidesKnown(d), n.CheckNotDissenting() }
 	n.comparison.mutex.Lock()
 	isAgreed, err := check()
@@ -129,7 +129,7 @@ func (n *Node) WaitReadAgreement(ctx context.Context, group raftgroup.ID, index 
 // BeginReadAgreement has the voters compared at the applied index of group, until end is called. It precedes a read's
 // GetReadIndex, so that WaitReadAgreement needs no further round trip unless group applies another entry meanwhile.
 func (n *Node) BeginReadAgreement(group raftgroup.ID) (end func()) {
-	d := &demand{group: group, index: n.GetAppliedIndex(group), sites: n.GetStatus(group).Voters}
+	d := &demand{kind: comparisonDemand, group: group, index: n.GetAppliedIndex(group), sites: n.GetStatus(group).Voters}
 	n.comparison.mutex.Lock()
 	isAgreed := n.hasMajority(d)
 	n.comparison.mutex.Unlock()
@@ -167,7 +167,7 @@ func (n *Node) WaitFullAgreement(ctx context.Context, group raftgroup.ID, index 
 			return err
 		}
 	}
-	d := n.newFullDemand(group, max(index, state.GetDigestEndIndex()))
+	d := n.newFullDemand(fullDemand, group, max(index, state.GetDigestEndIndex()))
 	err := n.waitAgreement(ctx, d, func() (bool, error) {
 		if mismatches := n.comparison.listMismatches(n.config.Site); len(mismatches) > 0 {
 			return false, errcode.New(errcode.Unavailable, "replicas differ from that of site %s: %s",
@@ -185,8 +185,8 @@ func (n *Node) WaitFullAgreement(ctx context.Context, group raftgroup.ID, index 
 }
 
 // newFullDemand returns one for all other sites that are not lost.
-func (n *Node) newFullDemand(group raftgroup.ID, index uint64) *demand {
-	d := &demand{group: group, index: index}
+func (n *Node) newFullDemand(kind demandKind, group raftgroup.ID, index uint64) *demand {
+	d := &demand{kind: kind, group: group, index: index}
 	for _, site := range n.registry.Load().GetSites() {
 		if site.GetName() != n.config.Site && site.GetState() != pb.SiteState_SITE_STATE_LOST {
 			d.sites = append(d.sites, site.GetName())
@@ -201,7 +201,7 @@ func (n *Node) WaitReplicasApplied(ctx context.Context, group raftgroup.ID, inde
 	if err := n.WaitApplied(ctx, group, index); err != nil || n.GetVersion(group) < version.V2 {
 		return err
 	}
-	d := n.newFullDemand(group, index)
+	d := n.newFullDemand(appliedDemand, group, index)
 	return n.waitAgreement(ctx, d, func() (bool, error) { return len(n.listUnconfirmedSites(d)) == 0, nil })
 }
 
@@ -238,16 +238,17 @@ func (n *Node) hasMajority(d *demand) bool {
 }
 
 // waitAgreement has the sites of d compared without delay, until check succeeds or fails.
-func (n *Node) waitAgreement(ctx context.Context, d *demand, check func() (bool, error)) (err error) {
-	c := &n.comparison
-	defer c.addDemand(d)()
-	waitErr := c.waitUntil(ctx, &c.changed, func() (isAgreed bool) {
-		isAgreed, err = check()
-		return isAgreed || err != nil
-	})
-	if waitErr != nil {
-		return errcode.New(errcode.Unavailable, "other cores have not confirmed the %s state of site %s at index %d: %w",
-			raftgroup.Format(d.group), n.config.Site, d.index, waitErr)
+func (n *Node) waitAgreement(ctx context.Context, d *demand, check func() (bool, error)) error {
+	d.check, d.result = check, make(chan error, 1)
+	defer n.comparison.addDemand(d)()
+	select {
+	case <-ctx.Done():
+		if len(d.result) == 0 {
+			return errcode.New(errcode.Unavailable, "other cores have not confirmed the %s state of site %s at index %d: %w",
+				raftgroup.Format(d.group), n.config.Site, d.index, ctx.Err())
+		}
+		return <-d.result
+	case err := <-d.result:
+		return err
 	}
-	return err
 }

@@ -18,11 +18,12 @@ type comparison struct {
 	// mismatches were found by this replica. It is stored on disk, and replaced on a change. An element
 	// stays until its site has the same hash again, or has left or been declared lost.
 	mismatches []*pb.ReplicaMismatch
-	demands    []*demand
+	// demands has no empty queue, and each is sorted by index.
+	demands map[demandKey][]*demand
 	// expiredDemand is the last one for full agreement that timed out, or nil.
 	expiredDemand *demand
-	// changed follows each comparison, and demanded each new demand.
-	changed, demanded broadcast
+	// demanded follows each new demand.
+	demanded broadcast
 }
 
 // broadcast is closed at the next event. It is nil while nobody waits.
@@ -44,13 +45,6 @@ type peerComparison struct {
 	// emptyGroups are those that the peer has not received or cannot receive, and so has no opinion about.
 	emptyGroups        map[raftgroup.ID]bool
 	reportedMismatches []*pb.ReplicaMismatch
-}
-
-// demand is a caller's wait for the agreement of sites at an index.
-type demand struct {
-	group raftgroup.ID
-	index uint64
-	sites []string
 }
 
 func (c *comparison) getPeer(site string) *peerComparison {
@@ -88,33 +82,6 @@ func (c *comparison) recordHash(site string, group raftgroup.ID, actual, expecte
 		other.agreedIndexes[group] = min(other.agreedIndexes[group], index-1)
 		c.mismatches = append(slices.Clip(c.mismatches), &pb.ReplicaMismatch{Site: site, Group: group, Index: index})
 	}
-}
-
-// addDemand has the sites of d compared without delay, until remove is called. Both take mutex themselves.
-func (c *comparison) addDemand(d *demand) (remove func()) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.demands = append(c.demands, d)
-	for _, site := range d.sites {
-		delete(c.getPeer(site).emptyGroups, d.group) // It may have received the group since the last comparison.
-	}
-	c.demanded.wakeWaiters()
-	return func() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.demands = slices.DeleteFunc(c.demands, func(other *demand) bool { return other == d })
-	}
-}
-
-func (c *comparison) listAwaitedGroups(site string) (groups []raftgroup.ID) {
-	other := c.getPeer(site)
-	for _, d := range c.demands {
-		isOpen := other.agreedIndexes[d.group] < d.index && findMismatch(c.mismatches, site, d.group) == nil
-		if isOpen && slices.Contains(d.sites, site) && !slices.Contains(groups, d.group) {
-			groups = append(groups, d.group)
-		}
-	}
-	return groups
 }
 
 // waitUntil takes mutex itself, and holds it during each call of condition.

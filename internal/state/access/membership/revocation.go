@@ -15,7 +15,7 @@ import (
 // VerifyNotRevoked returns errcode.Denied if the state has revoked the credentials of subject.
 // Unlike the check of each call against the cached registry, it is as current as reader.
 func VerifyNotRevoked(reader kv.Reader, subject principal.Principal) error {
-	registry, err := GetRegistry(reader)
+	registry, err := getSharedRegistry(reader)
 	if err != nil {
 		return err
 	}
@@ -29,7 +29,7 @@ func VerifyAccess(reader kv.Reader, subject principal.Principal, address string)
 	if err != nil {
 		return err
 	}
-	registry, err := GetRegistry(reader)
+	registry, err := getSharedRegistry(reader)
 	if err != nil {
 		return err
 	}
