@@ -32,6 +32,20 @@ A grant had a median of 0.7 to 0.9 s and a 90th percentile of 1.0 to 1.3 s in ev
 With a leader of two groups cut off in the middle, the other sites' grants took at most 1.6 s, 539 lookups were passed on, and there were 4 handovers. 3,950 requests
 failed, which equals the changes of the site that was cut off.
 
+## What lookups give up
+
+On a congested link, a lookup can miss another client's change for 4.4 s instead of 0.4 s. After a forwarded lookup has timed out, lookups stay local for 10 s at any lag,
+until the shard is 15 s old and needs a majority. A review by a model checked this against the promises:
+
+| Promise | Result |
+|---|---|
+| A client sees its own writes | Holds: `min_positions` is awaited or forwarded before the choice of replica. That wait can take 4.2 s instead of 0.3 s before it forwards |
+| Access decisions | Hold: only index shards have the longer limit, and authorizations and refusals are linearizable |
+| No older answer without a loss | [Was broken](../bugs/stale-replicas/lookups_go_back_after_one_timeout.md) during the 10 s |
+| The staleness is an upper bound | [Was broken](../bugs/stale-replicas/staleness_is_measured_after_the_read.md), also in 359f116d, for a replica that caught up during the read |
+
+The table above was measured before these two fixes. Its last row forwarded no lookup, so the first fix cannot change it.
+
 ## Options for the lanes
 
 | Option | Result |
@@ -46,7 +60,7 @@ Learners pull the entries of `durability` once those take 2% of the leader's lin
 
 ## What the limit on groups costs
 
-The mean commit latency from all 14 sites, in the consensus simulation:
+The limit applies [from federation version 5](../bugs/upgrades/leaders_alternate_between_releases.md). The mean commit latency from all 14 sites, in the consensus simulation:
 
 | Round trips | `access` and `durability` | Index shards |
 |---|--:|--:|

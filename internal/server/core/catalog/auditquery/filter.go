@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -166,7 +167,7 @@ func (f *auditFilter) loadHashes(ctx context.Context, name string) error {
 	f.pathsByHash = map[blobID][][]byte{}
 	copyCounts := map[blobID]uint64{}
 	pathCount, listQuery := 0, &listing.Query{Path: f.path, Recursive: true, IncludeVersions: true}
-	addPage := func(_ *view.Resolution, _ []raftgroup.ID, result *listing.Page) error {
+	addPage := func(_ *view.Resolution, _ time.Time, result *listing.Page) error {
 		for _, entry := range result.Entries {
 			if file := entry.File; file.Size > 0 {
 				f.pathsByHash[getBlobID(file)] = append(f.pathsByHash[getBlobID(file)], file.Path)

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -39,7 +40,7 @@ func sendFetchPages(ctx context.Context, r *view.Request, message *pb.ResolveFet
 	listQuery.Version, listQuery.SnapshotID, listQuery.includesCopyState = message.Version, message.SnapshotId, message.IncludesCopyState
 	listQuery.requiresScannedIndex = message.RequiresScannedIndex
 	recorder, lowestKeyID := &fetchRecorder{request: r, message: message}, uint64(math.MaxUint64)
-	return ScanPages(ctx, r, message.Name, &pb.Consistency{Linearizable: true}, listQuery, func(resolved *view.Resolution, _ []raftgroup.ID, result *Page) error {
+	return ScanPages(ctx, r, message.Name, &pb.Consistency{Linearizable: true}, listQuery, func(resolved *view.Resolution, _ time.Time, result *Page) error {
 		if message.RequiresRegularFile && len(result.Entries) > 0 && !isRegularFileAt(result.Entries[0], message.Path) {
 			first := &pb.Entry{Path: result.Entries[0].Path, File: result.Entries[0].File, Failure: result.Entries[0].Failure}
 			return cmp.Or(send(&pb.FetchPage{Version: listQuery.Version, Entries: []*pb.Entry{first}}),

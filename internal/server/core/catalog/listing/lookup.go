@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -114,7 +115,7 @@ func StatPath(ctx context.Context, r *view.Request, message *pb.StatRequest) (*p
 }
 
 func (l *readLimiter) statPath(ctx context.Context, r *view.Request, message *pb.StatRequest) (*pb.StatResponse, error) {
-	resolved, groups, err := PrepareRead(ctx, r, message.Name, message.Path, message.Consistency)
+	resolved, confirmedTime, err := PrepareRead(ctx, r, message.Name, message.Path, message.Consistency)
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +131,7 @@ func (l *readLimiter) statPath(ctx context.Context, r *view.Request, message *pb
 		absent := &Query{Path: message.Path}
 		return nil, cmp.Or(absent.requireWholeIndex(r.Core, resolved), explainAbsence(r, resolved, absent))
 	}
-	return &pb.StatResponse{Entry: entry, StalenessNs: r.GetStalenessNanos(groups)}, nil
+	return &pb.StatResponse{Entry: entry, StalenessNs: int64(time.Since(confirmedTime))}, nil
 }
 
 // findEntry returns the file or directory at path, or nil.
@@ -186,7 +187,7 @@ func listEntries(ctx context.Context, r *view.Request, message *pb.ListRequest, 
 		listQuery.skipFileCount = message.SkipFileCount
 	}
 	markChainLinks := newChainLinkMarker(ctx, r, message.Path)
-	return ScanPages(ctx, r, message.Name, message.Consistency, listQuery, func(resolved *view.Resolution, groups []raftgroup.ID, result *Page) error {
+	return ScanPages(ctx, r, message.Name, message.Consistency, listQuery, func(resolved *view.Resolution, confirmedTime time.Time, result *Page) error {
 		if message.MarksChainLinks && resolved.Project != nil {
 			if err := markChainLinks(resolved, result.Entries); err != nil {
 				return err
@@ -207,7 +208,7 @@ func listEntries(ctx context.Context, r *view.Request, message *pb.ListRequest, 
 		}
 		message.StartAfter, message.Version = result.ResumeAfter, listQuery.Version
 		return send(&pb.ListPage{
-			Entries: result.Entries, StalenessNs: r.GetStalenessNanos(groups), ResumeAfter: result.ResumeAfter,
+			Entries: result.Entries, StalenessNs: int64(time.Since(confirmedTime)), ResumeAfter: result.ResumeAfter,
 			Version: listQuery.Version, RegionCheck: regionCheck, HasChanges: listQuery.baselineID != nil, SkipFileCount: message.SkipFileCount,
 		})
 	})

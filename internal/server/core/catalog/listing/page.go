@@ -5,11 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
-	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 )
 
@@ -286,14 +286,14 @@ func (q *Query) pinSource(r *view.Request, resolved *view.Resolution) error {
 // name for each page, so a revocation, an unpublication, a restore or another project version fails a listing, and a slow
 // reader pins no storage.
 func ScanPages(ctx context.Context, r *view.Request, name string, consistency *pb.Consistency, query *Query,
-	visit func(resolved *view.Resolution, groups []raftgroup.ID, result *Page) error,
+	visit func(resolved *view.Resolution, confirmedTime time.Time, result *Page) error,
 ) error {
 	if size := len(query.StartAfter); size > 2*names.MaxPathSize || bytes.IndexByte(query.StartAfter, 0) >= 0 {
 		return errcode.New(errcode.Invalid, "start_after %.80q is not a path", query.StartAfter)
 	}
 	isMatched := len(query.StartAfter) > 0
 	for {
-		resolved, groups, err := PrepareRead(ctx, r, name, query.Path, consistency)
+		resolved, confirmedTime, err := PrepareRead(ctx, r, name, query.Path, consistency)
 		if err != nil {
 			return err
 		}
@@ -304,7 +304,7 @@ func ScanPages(ctx context.Context, r *view.Request, name string, consistency *p
 		isMatched = isMatched || result.hasMatch() || result.omittedCount > 0 || query.baselineID != nil
 		if len(result.Entries) > 0 && (isMatched || result.IsFull) || result.omittedCount > 0 || query.baselineID != nil ||
 			isMatched && result.mayMissRenames {
-			if err := visit(resolved, groups, result); err != nil {
+			if err := visit(resolved, confirmedTime, result); err != nil {
 				return err
 			}
 		}
@@ -316,7 +316,7 @@ func ScanPages(ctx context.Context, r *view.Request, name string, consistency *p
 			if err := explainAbsence(r, resolved, query); err != nil {
 				return err
 			}
-			return visit(resolved, groups, result)
+			return visit(resolved, confirmedTime, result)
 		case ctx.Err() != nil:
 			return ctx.Err()
 		}

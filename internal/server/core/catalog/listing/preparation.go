@@ -2,6 +2,7 @@ package listing
 
 import (
 	"context"
+	"time"
 
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -11,10 +12,11 @@ import (
 )
 
 // PrepareRead resolves name and brings the replica to the state that a read of path needs. It also
-// returns the groups that the read uses.
-func PrepareRead(ctx context.Context, r *view.Request, name string, path []byte, consistency *pb.Consistency) (*view.Resolution, []raftgroup.ID, error) {
+// returns a time such that the read has every change committed before it. The staleness must be counted from that time,
+// because the replica may catch up between the read and its reply.
+func PrepareRead(ctx context.Context, r *view.Request, name string, path []byte, consistency *pb.Consistency) (*view.Resolution, time.Time, error) {
 	if err := names.ValidateTargetPath(path); err != nil {
-		return nil, nil, err
+		return nil, time.Time{}, err
 	}
 	groups := append(make([]raftgroup.ID, 0, 3), raftgroup.Access, raftgroup.Durability)
 	if consistency.GetLinearizable() {
@@ -24,22 +26,27 @@ func PrepareRead(ctx context.Context, r *view.Request, name string, path []byte,
 		}
 	}
 	if err := r.ApplyConsistency(ctx, consistency, groups...); err != nil {
-		return nil, nil, err
+		return nil, time.Time{}, err
 	}
+	accessTime := r.GetConfirmedTime(raftgroup.Access)
 	resolved, err := r.ResolveName(ctx, name)
 	if err != nil {
-		return nil, nil, err
+		return nil, time.Time{}, err
 	}
 	groups = view.AppendShardGroups(groups, resolved.SelectCollections(path))
 	if err := r.ApplyConsistency(ctx, consistency, groups...); err != nil {
-		return nil, nil, err
+		return nil, time.Time{}, err
 	}
 	if err := r.PreferLeader(ctx, groups[2:]); err != nil {
-		return nil, nil, err
+		return nil, time.Time{}, err
 	}
 	r.ReadGroups = groups
-	if resolved, err = linktargets.WithholdItems(ctx, r, resolved); err != nil {
-		return nil, nil, err
+	confirmedTime := r.GetConfirmedTime(groups...)
+	if accessTime.Before(confirmedTime) {
+		confirmedTime = accessTime
 	}
-	return resolved, groups, r.WaitForItems(ctx, resolved.Project, groups)
+	if resolved, err = linktargets.WithholdItems(ctx, r, resolved); err != nil {
+		return nil, time.Time{}, err
+	}
+	return resolved, confirmedTime, r.WaitForItems(ctx, resolved.Project, groups)
 }

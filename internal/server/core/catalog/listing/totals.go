@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -42,7 +43,7 @@ func sendTotals(ctx context.Context, r *view.Request, message *pb.TotalsRequest,
 			}
 		}
 	}
-	resolved, groups, err := PrepareRead(ctx, r, message.Name, scope, message.Consistency)
+	resolved, confirmedTime, err := PrepareRead(ctx, r, message.Name, scope, message.Consistency)
 	if err != nil {
 		return err
 	}
@@ -55,7 +56,7 @@ func sendTotals(ctx context.Context, r *view.Request, message *pb.TotalsRequest,
 	if err != nil {
 		return err
 	}
-	page := &pb.TotalsPage{StalenessNs: r.GetStalenessNanos(groups), Version: query.Version}
+	page := &pb.TotalsPage{StalenessNs: int64(time.Since(confirmedTime)), Version: query.Version}
 	for _, counts := range results {
 		page.Totals = append(page.Totals, &pb.Totals{
 			FileCount: counts.FileCount, TotalBytes: counts.TotalBytes, DurableFileCount: counts.DurableFileCount,

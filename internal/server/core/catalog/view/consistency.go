@@ -3,6 +3,7 @@ package view
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -54,6 +55,16 @@ type lagState struct {
 	leaderReplyCount, coveredReplyCount atomic.Uint64
 	// timeout is the last forwarded lookup that exceeded maxLeaderSilence on a congested link, or nil.
 	timeout atomic.Pointer[leaderTimeout]
+
+	mutex           sync.Mutex
+	leaderReplyTime time.Time // of the last reply
+}
+
+func (s *lagState) recordLeaderReply() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.leaderReplyTime = time.Now()
+	s.leaderReplyCount.Add(1)
 }
 
 type leaderTimeout struct {
@@ -61,10 +72,16 @@ type leaderTimeout struct {
 	time   time.Time
 }
 
-// isAvoided reports whether leader has recently failed to answer a lookup in time. More lookups would add to its backlog.
-func (s *lagState) isAvoided(leader string) bool {
+// isAvoided reports whether leader has recently failed to answer a lookup in time, so that more lookups would add to its
+// backlog. It returns false while the local replica, which is confirmed up to confirmedTime, may be older than a reply.
+func (s *lagState) isAvoided(leader string, confirmedTime time.Time) bool {
 	timeout := s.timeout.Load()
-	return timeout != nil && timeout.leader == leader && time.Since(timeout.time) < leaderAvoidanceDuration
+	if timeout == nil || timeout.leader != leader || time.Since(timeout.time) >= leaderAvoidanceDuration {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return confirmedTime.After(s.leaderReplyTime)
 }
 
 // getLinkAllowance returns the lag of group that a congested link to its leader explains.
@@ -173,7 +190,7 @@ func (r *Request) PreferLeader(ctx context.Context, shards []raftgroup.ID) error
 			continue
 		}
 		leader := r.findRemoteLeader(group)
-		if leader == "" || state.isAvoided(leader) || time.Since(r.Replica.GetPeers()[leader].LastHeard) >= maxLeaderSilence {
+		if leader == "" || state.isAvoided(leader, r.GetConfirmedTime(group)) || time.Since(r.Replica.GetPeers()[leader].LastHeard) >= maxLeaderSilence {
 			continue
 		}
 		if !isBehind {
@@ -285,12 +302,13 @@ func (r *Request) WaitForItems(ctx context.Context, project *pb.Project, groups 
 	return nil
 }
 
-func (c *Core) GetStalenessNanos(groups []raftgroup.ID) int64 {
-	var staleness time.Duration
+// GetConfirmedTime returns a time such that each later read of groups has every command committed before it.
+func (c *Core) GetConfirmedTime(groups ...raftgroup.ID) time.Time {
+	now, staleness := time.Now(), time.Duration(0)
 	for _, group := range groups {
 		staleness = max(staleness, c.Replica.GetStaleness(group))
 	}
-	return int64(staleness)
+	return now.Add(-staleness)
 }
 
 // CheckStaleness returns errcode.Unavailable if a group that the request has read is too old to report an absence.

@@ -116,7 +116,7 @@ func ServeUnary[Message, Response any](ctx context.Context, c *Core, message Mes
 	if response, err = forward(client, forwardCtx, message); lagging.isOptional && err != nil && !errcode.IsRefusal(err) {
 		return serve(ctx, r, message)
 	}
-	c.lagStates[lagging.group].leaderReplyCount.Add(1)
+	c.lagStates[lagging.group].recordLeaderReply()
 	return response, convertForwardedError(err)
 }
 
@@ -158,7 +158,7 @@ func ServeStream[Message, Page any](c *Core, message Message, stream grpc.Server
 			if isAnswered = isAnswered || stopTimer(); !isAnswered {
 				return context.Canceled
 			}
-			c.lagStates[lagging.group].leaderReplyCount.Add(1)
+			c.lagStates[lagging.group].recordLeaderReply()
 			return stream.Send(page)
 		})
 	}
