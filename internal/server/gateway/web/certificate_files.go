@@ -16,6 +16,8 @@ import (
 const (
 	// reloadInterval is how soon a renewed certificate file takes effect.
 	reloadInterval = time.Minute
+	// maxReloadWait is how long a caller waits for a reload, and hungReloadDuration when an unfinished one is reported.
+	maxReloadWait, hungReloadDuration = 100 * time.Millisecond, 10 * time.Second
 	// A certificate raises a warning in the last tenth of its lifetime, and for at most maxExpiryNotice before its end.
 	maxExpiryNotice = 14 * 24 * time.Hour
 )
@@ -26,10 +28,12 @@ type CertificateFiles struct {
 	certificatePath, keyPath string
 	logger                   *slog.Logger
 
-	mutex    sync.Mutex
-	current  *tls.Certificate
-	loadTime time.Time
-	loadErr  error
+	mutex   sync.Mutex
+	current *tls.Certificate
+	// loadTime is the start of the reload while isLoading, and otherwise the end of the last one.
+	loadTime  time.Time
+	isLoading bool
+	loadErr   error
 }
 
 // WatchCertificateFiles returns an error unless the files hold a certificate and its key.
@@ -59,20 +63,45 @@ func (f *CertificateFiles) loadCertificate() (*tls.Certificate, error) {
 	return &certificate, nil
 }
 
-// getCurrent returns the certificate to serve, and the error of the last reload.
+// getCurrent returns the certificate to serve, and the error of the last reload. The call that starts a reload waits
+// for at most maxReloadWait, and no other call waits, because a file system can hang.
 func (f *CertificateFiles) getCurrent() (*tls.Certificate, error) {
+	if finished := f.startReloadIfDue(); finished != nil {
+		select {
+		case <-finished:
+		case <-time.After(maxReloadWait):
+		}
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if time.Since(f.loadTime) >= reloadInterval {
+	if f.isLoading && time.Since(f.loadTime) >= hungReloadDuration {
+		return f.current, fmt.Errorf("reading web_certificate_file %q and web_key_file %q has taken over %s", f.certificatePath, f.keyPath, hungReloadDuration)
+	}
+	return f.current, f.loadErr
+}
+
+// startReloadIfDue returns a channel that is closed at the end of the reload, or nil if it started none.
+func (f *CertificateFiles) startReloadIfDue() <-chan struct{} {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isLoading || time.Since(f.loadTime) < reloadInterval {
+		return nil
+	}
+	f.isLoading, f.loadTime = true, time.Now()
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
 		renewed, err := f.loadCertificate()
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
 		if err == nil {
 			f.current = renewed
 		} else if f.loadErr == nil {
 			f.logger.Error("the changed web certificate is ignored", "error", err)
 		}
-		f.loadTime, f.loadErr = time.Now(), err
-	}
-	return f.current, f.loadErr
+		f.isLoading, f.loadTime, f.loadErr = false, time.Now(), err
+	}()
+	return finished
 }
 
 // GetCertificate is for tls.Config.
