@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 const (
@@ -84,9 +86,10 @@ func (r *Replica) measureQuorumRoundTrip() time.Duration {
 func (r *Replica) isUnfitToLead() bool { return r.isLowBandwidth || r.isDiverged || r.isClockWrong() }
 
 // getLedLimit returns the most groups that one of voterCount voters may lead after a handover by this replica.
+// A release before version.V5 has no limit, and would return each group that it is given because of one.
 func (r *Replica) getLedLimit(voterCount int) int {
 	limit := max((len(r.groups)*maxLedPercent+99)/100, minLedLimit)
-	if r.isUnfitToLead() || voterCount*limit < len(r.groups) {
+	if r.federationVersion < version.V5 || r.isUnfitToLead() || voterCount*limit < len(r.groups) {
 		return len(r.groups)
 	}
 	return limit

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
 	"github.com/fedstore/fedstore/internal/consensus/simulation"
 )
@@ -69,4 +70,23 @@ func TestNoSiteLeadsOverThreeOfTenGroups(t *testing.T) {
 		}
 		return w
 	})
+}
+
+// A voter of the release of version 4 would return such a group at once.
+func TestNoPoorlyConnectedVoterIsGivenAGroupBeforeVersion5(t *testing.T) {
+	t.Parallel()
+	options := makeOptions(5, 10, 0)
+	options.FederationVersion = version.V4
+	options.GetDelay = func(from, to uint32) time.Duration {
+		if from <= 3 && to <= 3 {
+			return 2 * time.Millisecond
+		}
+		return 30 * time.Millisecond
+	}
+	w := simulation.NewWorld(t, options)
+	w.RunFor(30 * time.Second)
+	require.Equal(t, []int{0, 0}, getLeaderCounts(w, options)[3:])
+	clear(w.Counts)
+	w.RunFor(30 * time.Second)
+	require.Zero(t, w.Counts["leaders elected"])
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 const (
@@ -79,6 +80,7 @@ func (r *Replica) tickPeer(p *peer) {
 func (r *Replica) SetRegistry(registry *pb.SiteRegistry) {
 	var peers []*peer
 	r.targetVoters, r.leavingSiteIDs, r.registryVersion = nil, nil, registry.GetVersion()
+	r.federationVersion = version.Decode(registry.GetFederationVersion())
 	lowBandwidthRate := getLowBandwidthRate(registry)
 	for _, site := range registry.GetSites() {
 		isLowBandwidth := site.GetLinkBytesPerSecond() != 0 && site.GetLinkBytesPerSecond() < lowBandwidthRate

@@ -72,6 +72,7 @@ type Replica struct {
 	bootTable, durableBootTable *pb.CoreBootTable
 	peers                       []*peer // sites that are not lost, by ascending site ID
 	registryVersion             uint64
+	federationVersion           uint32 // as in the registry
 	targetVoters                []uint32
 	leavingSiteIDs              []uint32
 	hasDirectory                bool // SetDirectory has been called

@@ -31,6 +31,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
 )
 
@@ -49,6 +50,8 @@ type Options struct {
 	RetainedLogBytes uint64
 	// ReconnectDelay is that of protocol.Options.
 	ReconnectDelay time.Duration
+	// FederationVersion is that of the site registry; the default is version.Supported.
+	FederationVersion uint32
 	// GetDelay returns a one-way delay; the default is 20 ms.
 	GetDelay func(from, to uint32) time.Duration
 }
@@ -99,9 +102,10 @@ func NewWorld(t testing.TB, options Options) *World {
 	}
 	w := &World{
 		Random: rand.New(rand.NewPCG(options.Seed, 0)), Counts: map[string]int{}, t: t, options: options,
-		logger: slog.New(slog.DiscardHandler), now: time.Second, registry: &pb.SiteRegistry{Version: 1},
-		network: network{cuts: map[route]bool{}, arrivals: map[laneRoute]time.Duration{}, uplinks: map[uint32]*uplink{}},
-		history: newHistory(len(options.Machines)),
+		logger: slog.New(slog.DiscardHandler), now: time.Second,
+		registry: &pb.SiteRegistry{Version: 1, FederationVersion: cmp.Or(options.FederationVersion, version.Supported)},
+		network:  network{cuts: map[route]bool{}, arrivals: map[laneRoute]time.Duration{}, uplinks: map[uint32]*uplink{}},
+		history:  newHistory(len(options.Machines)),
 	}
 	if os.Getenv("FEDSTORE_SIMULATION_LOG") != "" {
 		w.logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
