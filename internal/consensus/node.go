@@ -58,8 +58,9 @@ type Node struct {
 	// storeMutex is held for reading by handlers that use the store, and for writing by Close.
 	storeMutex sync.RWMutex
 
-	peers     atomic.Pointer[[]protocol.PeerStatus]
-	voterTime atomic.Pointer[voterTimeSample]
+	peers         atomic.Pointer[[]protocol.PeerStatus]
+	stallDuration atomic.Int64
+	voterTime     atomic.Pointer[voterTimeSample]
 
 	comparison      comparison
 	isDiverged      atomic.Bool
@@ -272,6 +273,7 @@ func (n *Node) runLoop(ctx context.Context) error {
 		n.startEffects(ctx, effects)
 		if elapsed-peersPublishedAt >= protocol.TickInterval {
 			n.peers.Store(new(n.replica.GetPeers()))
+			n.stallDuration.Store(int64(n.replica.GetStallDuration()))
 			n.voterTime.Store(&voterTimeSample{n.replica.GetVoterTime(), now})
 			peersPublishedAt = elapsed
 		}

@@ -142,6 +142,19 @@ func (n *Node) GetLinkDelay(group raftgroup.ID) time.Duration {
 // GetMirrorCount returns the number of disks that currently hold this node's log and state.
 func (n *Node) GetMirrorCount() int { return n.store.Mirror.GetMemberCount() }
 
+// ListStalledSites returns the sites, including this one, whose metadata disks have all hung for at least minDuration.
+func (n *Node) ListStalledSites(minDuration time.Duration) (sites []string) {
+	if time.Duration(n.stallDuration.Load()) >= minDuration {
+		sites = append(sites, n.config.Site)
+	}
+	for site, peer := range n.GetPeers() {
+		if peer.StallDuration >= minDuration {
+			sites = append(sites, site)
+		}
+	}
+	return sites
+}
+
 // ListDiskWarnings names the metadata disks that hang or hold no copy, and the files that are lost.
 func (n *Node) ListDiskWarnings() (warnings []*pb.Warning) {
 	for _, failure := range n.store.Mirror.ListFailures() {

@@ -1,6 +1,10 @@
 package protocol
 
-import "go.etcd.io/raft/v3"
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
 
 // A leader applies only what its own log holds, so with a hung disk it would keep its groups and run
 // none of their controllers.
@@ -9,6 +13,11 @@ import "go.etcd.io/raft/v3"
 const stallTicks = 8 * heartbeatTicks
 
 func (r *Replica) isStalled() bool { return r.pendingWriteTicks >= stallTicks }
+
+// GetStallDuration returns for how long all disks of this replica have counted as hung.
+func (r *Replica) GetStallDuration() time.Duration {
+	return time.Duration(max(r.pendingWriteTicks-stallTicks, 0)) * TickInterval
+}
 
 // countWritableMirrors returns the number of disks that peers may count on. The mirror drops a hung disk only while another
 // works, and a replica whose disks all hang can neither vote nor acknowledge an entry.

@@ -22,6 +22,8 @@ import (
 const (
 	// statusReadTimeout is how long a status waits for a majority before it reports local state.
 	statusReadTimeout = 2 * time.Second
+	// maxVoterStall is the hang of all its metadata disks after which a voter gives no margin. It exceeds a slow sync.
+	maxVoterStall = 10 * time.Second
 )
 
 // GetFederationStatus implements pb.DurabilityServer. It answers without a majority too.
@@ -80,10 +82,11 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 		}
 		status.Sites = append(status.Sites, siteStatus)
 	}
+	stalledSites := s.replica.ListStalledSites(maxVoterStall)
 	for groupID, group := range s.replica.GetGroupStatuses() {
 		// No stripe is readable without a majority of each group. A core that is cut off cannot tell which voters are online.
 		if status.Current {
-			limitMargin(status.Stripes, status.Stripes.Total, getVoterMargin(group, status.Sites))
+			limitMargin(status.Stripes, status.Stripes.Total, getVoterMargin(group, status.Sites, stalledSites))
 		}
 		if groupID == 0 {
 			status.Voters = slices.Sorted(slices.Values(group.Voters))
@@ -114,10 +117,11 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 }
 
 // getVoterMargin returns the number of further site losses that leave group, which has a majority now, with one.
-func getVoterMargin(group consensus.GroupStatus, sites []*pb.SiteStatus) int {
+func getVoterMargin(group consensus.GroupStatus, sites []*pb.SiteStatus, stalledSites []string) int {
 	margin := len(group.Voters) - (len(group.Voters)/2 + 1)
 	for _, site := range sites {
-		if slices.Contains(group.Voters, site.Name) && (!placement.IsOnline(site.State) || slices.Contains(group.ErasedVoters, site.Name)) {
+		canVote := placement.IsOnline(site.State) && !slices.Contains(group.ErasedVoters, site.Name) && !slices.Contains(stalledSites, site.Name)
+		if slices.Contains(group.Voters, site.Name) && !canVote {
 			margin--
 		}
 	}
