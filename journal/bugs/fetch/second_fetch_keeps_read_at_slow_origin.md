@@ -8,7 +8,8 @@
 Every read did so while another one waited, although slow origins also cause a backlog.
 
 **Fix.** A read counts as short only if its origin needs less than 10 s. The core also lets one read of an origin at a time compare it with the declared
-link, for up to 10 s. If its fragments raise the measured rate, the other slow origins stand out against that. The two fetches take 6.1 and 6.3 s.
+link, for up to 10 s. If its fragments raise the measured rate, the other slow origins stand out against that. The two fetches take 6 to 8 s.
+Twenty fetches of 3 MB from that origin take up to 15.3 s, and 11.5 s with 359f116d.
 
 **Cost.** Behind a link that is slower than declared, those reads add fragments without a gain, and abort requests. With 24 fetches at each of five sites that declare
 500 Mbit/s and have 50, a site sent 1.28 instead of 1.21 times the need, in 17.6 instead of 16.8 s. Each is one run on a busy machine.

@@ -13,5 +13,7 @@ After 5 s it says that it waits.
 Two designs were rejected unmeasured. A fixed bound near the timeout would release a whole backlog of small jobs. One more slot every few seconds would ignore `--timeout`.
 
 **Cost.** A backlog whose downloads each take over 30 s, or that lasts over 10 minutes, runs at once, as in 359f116d.
+Small jobs keep their gain. With 144 fetches of 1.5 MB at each of five sites of 50 Mbit/s, none failed, and a site sent 1.11 times the need before and after the fix.
+It opened 2,078 and 2,035 connections, and took 46.0 and 48.7 s. Each is one run on a busy machine.
 
 **Test.** `TestWaitForAdmissionIsBoundedAndReported`, `TestMuchSmallerDownloadsThatPassDoNotAdvanceTheQueue`.
