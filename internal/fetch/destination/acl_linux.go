@@ -1,7 +1,6 @@
 package destination
 
 import (
-	"io/fs"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -9,9 +8,8 @@ import (
 	"github.com/fedstore/fedstore/internal/base/acl"
 )
 
-// getEffectiveMode returns current, the mode of open, as an agent would index it. It ignores an ACL that it cannot read.
-func getEffectiveMode(open *os.File, current fs.FileMode) fs.FileMode {
-	var restriction acl.Restriction
+// readACL ignores an ACL that it cannot read.
+func readACL(open *os.File) (restriction acl.Restriction) {
 	for name, addACL := range acl.Parsers {
 		if size, err := unix.Fgetxattr(int(open.Fd()), name, nil); err == nil {
 			value := make([]byte, size)
@@ -20,5 +18,5 @@ func getEffectiveMode(open *os.File, current fs.FileMode) fs.FileMode {
 			}
 		}
 	}
-	return fs.FileMode(restriction.RestrictMode(uint32(current)))
+	return restriction
 }

@@ -71,3 +71,42 @@ func TestACLOfTheOutputDirectoryDoesNotRestrictItsEntries(t *testing.T) {
 		require.Equal(t, fs.FileMode(0o770), info.Mode().Perm(), path)
 	}
 }
+
+// requireModes compares the permissions of paths beneath directory.
+func requireModes(t *testing.T, directory string, expectedModes map[string]fs.FileMode) {
+	t.Helper()
+	for path, expected := range expectedModes {
+		info, err := os.Stat(filepath.Join(directory, path))
+		require.NoError(t, err)
+		require.Equal(t, expected, info.Mode().Perm(), path)
+	}
+}
+
+func TestACLOfTheOutputDirectoryDoesNotExposeARestrictedRoot(t *testing.T) {
+	source := mirrorOptions.MirroredSource
+	for name, test := range map[string]struct {
+		options       Options
+		isEmpty       bool
+		groupBits     uint16
+		expectedModes map[string]fs.FileMode
+	}{
+		"empty directory":          {Options{}, true, 0, map[string]fs.FileMode{".": 0o700}},
+		"repeated fetch":           {Options{}, false, 0, map[string]fs.FileMode{".": 0o770, "new": 0o600}},
+		"repeated overwrite":       {Options{Overwrite: true}, false, 0, map[string]fs.FileMode{"earlier": 0o644, "new": 0o600}},
+		"mirror":                   {Options{MirroredSource: source}, false, 0, map[string]fs.FileMode{"earlier": 0o600, "new": 0o600}},
+		"mirror that a group uses": {Options{MirroredSource: source}, false, 5, map[string]fs.FileMode{"earlier": 0o600, "new": 0o600}},
+		"overwritten mirror":       {Options{MirroredSource: source, Overwrite: true}, false, 0, map[string]fs.FileMode{".": 0o700}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory, earlier := t.TempDir(), testEntry{path: "earlier", mode: 0o644, data: []byte("1")}
+			if !test.isEmpty {
+				_, err := fetchEntries(t, directory, test.options, newDirectoryEntry("", 0o750), earlier)
+				require.NoError(t, err)
+			}
+			setNamedUserACL(t, directory, 7, test.groupBits)
+			_, err := fetchEntries(t, directory, test.options, newDirectoryEntry("", 0o700), earlier, testEntry{path: "new", mode: 0o640, data: []byte("2")})
+			require.NoError(t, err)
+			requireModes(t, directory, test.expectedModes)
+		})
+	}
+}

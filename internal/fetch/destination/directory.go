@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path"
 	"sync"
 	"sync/atomic"
@@ -33,6 +34,8 @@ type Directory struct {
 	isArchived bool
 	// clearedChildBits are cleared in the modes of the directory's own entries.
 	clearedChildBits fs.FileMode
+	// clearedNewChildBits are cleared too, but an existing entry keeps them.
+	clearedNewChildBits fs.FileMode
 	// referenceCount counts the unfinished entries, and the listing until it has passed the directory.
 	referenceCount atomic.Int64
 	// listedNames and hasFiles are written by the listing, and read when the directory is finished.
@@ -137,7 +140,7 @@ func (d *Directory) openInParent(parent *openDirectory, mode openMode) (*openDir
 func (d *Directory) findOrCreate(parent *openDirectory, mode openMode) (fs.FileInfo, error) {
 	name := path.Base(d.path)
 	if mode == openOrCreate && !d.isRestricted {
-		creationMode := fs.ModePerm &^ d.parent.clearedChildBits
+		creationMode := fs.ModePerm &^ d.parent.clearedChildBits &^ d.parent.clearedNewChildBits
 		if d.version != nil {
 			creationMode = addOwnerBits(d.getIndexedMode())
 		}
@@ -182,7 +185,18 @@ func (d *Directory) removeObstruction(parent *openDirectory, info fs.FileInfo, m
 
 // getChildMode returns the mode for an entry of d. It drops the setuid, setgid and sticky bits.
 func (d *Directory) getChildMode(version *pb.FileVersion) fs.FileMode {
-	return fs.FileMode(version.GetMode()) & fs.ModePerm &^ d.tree.umask &^ d.clearedChildBits
+	return fs.FileMode(version.GetMode()) & fs.ModePerm &^ d.tree.umask &^ d.clearedChildBits &^ d.clearedNewChildBits
+}
+
+// getExistingChildMode is getChildMode for the entry open, with mode current, that the fetch has not created.
+func (d *Directory) getExistingChildMode(version *pb.FileVersion, open *os.File, current fs.FileMode) fs.FileMode {
+	keptBits := current & d.clearedNewChildBits & fs.FileMode(version.GetMode()) &^ d.tree.umask &^ d.clearedChildBits
+	return keepACLMask(open, current, d.getChildMode(version)|keptBits)
+}
+
+// keepsACLMask is false for an output directory that is a mirror or was empty, whose ACL may only be inherited.
+func (d *Directory) keepsACLMask() bool {
+	return d.parent != nil || d.tree.Mirror == nil && !d.tree.wasEmpty
 }
 
 func (d *Directory) getIndexedMode() fs.FileMode {
@@ -206,7 +220,10 @@ func (d *Directory) restrictMode(open *openDirectory) error {
 		if d.parent != nil {
 			allowedBits &^= d.parent.clearedChildBits
 		}
-		return current & keepACLMask(open.handle, current, allowedBits)
+		if d.keepsACLMask() {
+			allowedBits = keepACLMask(open.handle, current, allowedBits)
+		}
+		return current & allowedBits
 	})
 }
 
@@ -295,7 +312,7 @@ func (d *Directory) setAttributes(open *openDirectory) error {
 	mode := d.getIndexedMode()
 	if mode != info.Mode().Perm() && !d.isCreated {
 		if d.canWidenMode() {
-			mode = keepACLMask(open.handle, info.Mode(), mode)
+			mode = d.parent.getExistingChildMode(d.version, open.handle, info.Mode())
 		} else {
 			mode = mode&ownerBits | info.Mode().Perm()&^ownerBits
 		}

@@ -147,7 +147,7 @@ func (f *File) inspectContent(ctx context.Context, parent *openDirectory, info f
 	isCorrect, err := f.matchesStoredHash(ctx, existing)
 	mode := f.getMode()
 	if !f.IsOwn && !f.known.GetIsOwn() {
-		mode = keepACLMask(existing, info.Mode(), mode)
+		mode = f.parent.getExistingChildMode(f.version, existing, info.Mode())
 	}
 	if isCorrect && !f.hasAttributes(info, mode) && f.correctsAttributes() {
 		if isHardLinked(info) {

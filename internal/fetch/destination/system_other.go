@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"time"
+
+	"github.com/fedstore/fedstore/internal/base/acl"
 )
 
 type platformState struct{}
@@ -20,7 +22,7 @@ func (f *File) setAttributes(open *os.File, parent *openDirectory, name string, 
 	return wrapAttributeError(verifyMode(parent.root.Chmod(name, mode), open, mode), timeErr)
 }
 
-func getEffectiveMode(_ *os.File, current fs.FileMode) fs.FileMode { return current }
+func readACL(*os.File) acl.Restriction { return acl.Restriction{} }
 
 // finishPartial syncs first, because a delayed write would change the mtime.
 func (f *File) finishPartial(parent *openDirectory) error {

@@ -155,16 +155,30 @@ func (t *Tree) adoptTop(version *pb.FileVersion) {
 	// A concurrent fetch restricts the mode before it writes, so the mode is read after wasEmpty.
 	top, current := t.topNode, t.top.info.Mode()
 	if info, err := t.top.handle.Stat(); err == nil {
-		current = getEffectiveMode(t.top.handle, info.Mode())
+		current = info.Mode()
+	}
+	isSearchableByACL := current&^fs.FileMode(version.GetMode())&0o010 != 0 && readACL(t.top.handle).IsExtended
+	if top.keepsACLMask() {
+		current = getEffectiveMode(t.top.handle, current)
+		if isSearchableByACL {
+			top.clearedNewChildBits = 0o070
+		}
 	}
 	top.version = version
 	isReplaced := t.options.Overwrite && len(t.treeOptions.Path) == 0 && !t.treeOptions.IsFiltered
 	isDedicated := t.wasEmpty || isReplaced || addOwnerBits(current.Perm()) == addOwnerBits(top.getIndexedMode())
 	top.mayHaveOtherUses = !t.wasEmpty && !isReplaced
 	if isDedicated && current&fs.ModeSticky == 0 && top.restrictMode(t.top) == nil {
+		if info, err := t.top.handle.Stat(); err == nil && info.Mode()&0o010 == 0 {
+			top.clearedNewChildBits = 0
+		}
 		return
 	}
 	top.version = nil
+	// An entry without an ACL gives the named users its permissions for others.
+	if isSearchableByACL && !top.keepsACLMask() && version.GetMode()&0o001 == 0 {
+		top.clearedChildBits = 0o007
+	}
 	for _, class := range []fs.FileMode{0o070, 0o007} {
 		if current&^fs.FileMode(version.GetMode())&class&0o011 != 0 {
 			top.clearedChildBits |= class

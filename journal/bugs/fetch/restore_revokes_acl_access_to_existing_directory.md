@@ -6,5 +6,6 @@
 An ACL on the output directory likewise made the fetch clear the group bits of the entries in it.
 
 **Fix.** The fetch reads an existing entry's ACL with the agent's parser, now in `internal/base/acl`, and keeps the mask unless the owning group has more than the indexed mode gives. Entries that a fetch has created get the exact mode.
+This caused [another bug](acl_exposes_entries_of_restricted_root.md).
 
 **Test.** `TestExistingEntriesKeepTheirACLMask`, `TestACLOfTheOutputDirectoryDoesNotRestrictItsEntries`.
