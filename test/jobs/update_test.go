@@ -3,6 +3,7 @@ package jobs
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -90,4 +91,44 @@ func TestSchedulePinsOnlySavedVersionsOutsideItsPath(t *testing.T) {
 		require.Equal(f.t, "second", f.readSharedCopy("data/kept"))
 		require.Equal(f.t, "second", f.readSharedCopy("other/file"))
 	})
+}
+
+func TestScheduleKeepsARenamedFileUntilItsNewPathIsSaved(t *testing.T) {
+	for name, test := range map[string]struct{ oldPath, newPath string }{
+		"to a later path":       {"data/docs", "data/documents"},
+		"to an earlier path":    {"data/docs", "data/archive"},
+		"out of its path":       {"data/raw/docs", "data/docs"},
+		"to another collection": {"data/raw/docs", "other/docs"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, newSmallFiles(), func(f *fixture) {
+				roots := map[string]string{"data": f.root, "other": f.WriteFiles(f.t, "other", map[string][]byte{"file": []byte("first")})}
+				getLocalPath := func(projectPath string) string {
+					collection, path, _ := strings.Cut(projectPath, "/")
+					return filepath.Join(roots[collection], path)
+				}
+				require.NoError(f.t, os.Mkdir(getLocalPath(test.oldPath), 0o700))
+				require.NoError(f.t, os.WriteFile(getLocalPath(test.oldPath+"/protocol"), []byte("protocol"), 0o644))
+				f.runCommand(0, "publish", roots["other"], "--name", "other")
+				f.createSavedProject("data:", "other:")
+				f.runCommand(0, "protect", "data:")
+				directoryStatus := string(f.runCommand(0, "stat", "study:"+test.oldPath).Stdout)
+				require.Contains(f.t, directoryStatus, "700")
+
+				require.NoError(f.t, os.Rename(getLocalPath(test.oldPath), getLocalPath(test.newPath)))
+				require.NoError(f.t, os.Remove(getLocalPath("data/kept")))
+				f.runCommand(0, "job", "wait", f.startJob("data:raw", "--every", "10s", "--update-project", "study"))
+				waitForRun()
+				require.Equal(f.t, "protocol", f.readSharedCopy(test.oldPath+"/protocol"))
+				require.Contains(f.t, string(f.runCommand(0, "stat", "study:"+test.oldPath).Stdout), "700")
+				f.runCommand(3, "stat", "study:data/kept")
+
+				f.runCommand(0, "protect", "data:")
+				f.runCommand(0, "protect", "other:")
+				waitForRun()
+				require.Equal(f.t, "protocol", f.readSharedCopy(test.newPath+"/protocol"))
+				f.runCommand(3, "stat", "study:"+test.oldPath)
+			})
+		})
+	}
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,5 +43,36 @@ func TestUpdateKeepsAFileThatWasNamedAfterItsDirectory(t *testing.T) {
 
 		f.runAsOwner("project", "add", "study", "lab:runs")
 		f.requireOwnerExit(3, "stat", "study:lab/runs/2026/c.raw")
+	})
+}
+
+func TestUpdateMirrorsANamedPathThatChangesItsType(t *testing.T) {
+	runFixture(t, newTopology(5), func(t *testing.T, f *fixture) {
+		const named = "runs/2026/c.raw"
+		replacePath := func(filePaths ...string) {
+			require.NoError(t, os.RemoveAll(filepath.Join(f.root, named)))
+			for _, path := range filePaths {
+				require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(f.root, path)), 0o755))
+				require.NoError(t, os.WriteFile(filepath.Join(f.root, path), []byte(path), 0o644))
+			}
+			f.runAsOwner("project", "update", "study")
+			for _, path := range filePaths {
+				require.Equal(t, path, string(f.runAsOwner("cat", "study:lab/"+path).Stdout))
+			}
+		}
+		f.runAsOwner("project", "create", "study")
+		f.runAsOwner("project", "add", "study", "lab:runs")
+		f.runAsOwner("project", "add", "study", "lab:"+named)
+		replacePath(named + "/first")
+		replacePath(named)
+		replacePath(named + "/second")
+		replacePath()
+		f.requireOwnerExit(3, "stat", "study:lab/"+named)
+
+		replacePath(named+"/first", named+"/second")
+		f.runAsOwner("project", "add", "study", "lab:"+named+"/first")
+		replacePath(named + "/third")
+		f.runAsOwner("stat", "study:lab/"+named+"/first")
+		f.requireOwnerExit(3, "stat", "study:lab/"+named+"/second")
 	})
 }

@@ -1,6 +1,7 @@
 package sharing
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
@@ -129,6 +130,22 @@ func (r PathRules) GetRule(path []byte) (kind pb.PathRuleKind, root []byte, foun
 		return pb.PathRuleKind_PATH_RULE_KIND_REMOVED, removedRoot, true
 	}
 	return pb.PathRuleKind_PATH_RULE_KIND_NAMED, nil, false
+}
+
+// IsMirrored reports whether path is in a mirrored directory. The rule of a named file does not end that, since its path
+// may become a directory.
+func (r PathRules) IsMirrored(path []byte) bool {
+	kind, root, _ := r.GetRule(path)
+	if kind == pb.PathRuleKind_PATH_RULE_KIND_NAMED && len(root) > 0 {
+		return r.IsMirrored(root[:max(bytes.LastIndexByte(root, '/'), 0)])
+	}
+	return kind == pb.PathRuleKind_PATH_RULE_KIND_MIRRORED
+}
+
+// IsNamed reports whether the rule in force for path is its own addition as a file.
+func (r PathRules) IsNamed(path []byte) bool {
+	kind, root, found := r.GetRule(path)
+	return found && kind == pb.PathRuleKind_PATH_RULE_KIND_NAMED && len(root) == len(path)
 }
 
 // ListRoots returns, in byte order, the paths whose own rule is in force and of kind.

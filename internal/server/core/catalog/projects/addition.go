@@ -195,10 +195,12 @@ func (s *itemSource) beginSelector(selected *selector, first *pb.FileVersion) {
 	} else if !selected.isDirectory {
 		// The target of a link follows a mirrored directory. A file that the request names overrides it.
 		directory := selected.path[:max(bytes.LastIndexByte(selected.path, '/'), 0)]
-		if directoryKind, _, _ := s.pathRules.GetRule(directory); directoryKind != kind || selected.isDurable || !selected.isLinkTarget {
+		if !s.pathRules.IsMirrored(directory) || selected.isDurable || !selected.isLinkTarget {
 			kind = pb.PathRuleKind_PATH_RULE_KIND_NAMED
 		}
-		if previous, _, _ := s.pathRules.GetRule(selected.path); previous == kind ||
+		// A mirrored path may inherit that kind from a named file that has become its directory.
+		needsOwnRule := kind == pb.PathRuleKind_PATH_RULE_KIND_NAMED && s.pathRules.IsMirrored(selected.path) && !s.pathRules.IsNamed(selected.path)
+		if previous, _, _ := s.pathRules.GetRule(selected.path); previous == kind && !needsOwnRule ||
 			previous == pb.PathRuleKind_PATH_RULE_KIND_CHAIN_LINK && selected.isLinkTarget {
 			return
 		}

@@ -53,6 +53,8 @@ type itemChange struct {
 	oldestReplacedVersion uint64
 	// changeDigest is that of pb.ProjectResponse.
 	changeDigest uint64
+	// withheldContents is nil until the update of a schedule meets a deleted item.
+	withheldContents map[contentKey]bool
 	// failures name what the change leaves out, and refusals why it must not be published.
 	failures, refusals []*pb.FileFailure
 }

@@ -20,7 +20,7 @@ import (
 type mergePolicy int
 
 const (
-	// policyMirror makes the item equal to the source's version, or absent like it.
+	// policyMirror makes the item equal to the source's version, or absent like it. An update keeps a named file.
 	policyMirror mergePolicy = iota
 	// policyRefresh replaces an item by the current entry, unless that changes between file and directory.
 	policyRefresh
@@ -208,7 +208,10 @@ func (m *itemMerge) mergeItem(ctx context.Context) error {
 	case policySkip:
 		return nil
 	case policyMirror:
-		if isDeferred, err := m.schedule.defersDeletion(old.file); err != nil {
+		if m.mirroring.IsUpdate && !old.file.Type.IsDirectory() && m.pathRules.IsNamed(old.file.Path) {
+			break
+		}
+		if isDeferred, err := m.defersDeletion(ctx, old.file); err != nil {
 			return err
 		} else if !isDeferred {
 			return m.dropItem(ctx, old)

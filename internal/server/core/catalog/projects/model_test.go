@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -95,6 +96,15 @@ func (m *projectModel) getMark(path string) (mark, root string) {
 	return markNamed, ""
 }
 
+// isMirrored skips the marks of named files.
+func (m *projectModel) isMirrored(path string) bool {
+	mark, root := m.getMark(path)
+	for mark == markNamed && root != "" {
+		mark, root = m.getMark(filepath.Dir(root))
+	}
+	return mark == markMirrored
+}
+
 // setMark also deletes the additions beneath root, except those that a removal separates from an added root.
 func (m *projectModel) setMark(root, mark string) {
 	maps.DeleteFunc(m.marks, func(path, previous string) bool {
@@ -135,7 +145,7 @@ func (m *projectModel) addItems(t *rapid.T) {
 		if m.current[path] != 0 {
 			mark = markNamed
 		}
-		if previous, _ := m.getMark(path); m.current[path] == 0 || previous != mark {
+		if previous, root := m.getMark(path); m.current[path] == 0 || previous != mark || root != path && m.isMirrored(path) {
 			m.setMark(path, mark)
 		}
 	}
@@ -174,8 +184,9 @@ func (m *projectModel) updateItems(t *rapid.T) {
 		m.pinned[path] = cmp.Or(m.current[path], m.pinned[path])
 	}
 	m.mirrorPaths(func(path string) bool {
-		mark, _ := m.getMark(path)
-		return mark == markMirrored
+		// A named file stays if it is gone, and otherwise follows its directory.
+		mark, root := m.getMark(path)
+		return m.isMirrored(path) && (mark != markNamed || root != path || m.current[path] != 0)
 	})
 	expected := &pb.ItemCounts{}
 	for path, size := range m.pinned {

@@ -72,7 +72,8 @@ func (c *itemChange) stageUpdates(ctx context.Context, planned []*pb.Collection)
 	if err := c.reportSkippedCollections(ctx); err != nil {
 		return err
 	}
-	return c.visitUpdatedSources(ctx, func(source *itemSource) error {
+	var sources []*itemSource
+	err := c.visitUpdatedSources(ctx, func(source *itemSource) error {
 		i := slices.IndexFunc(planned, func(known *pb.Collection) bool { return known.Id == source.collection.Id })
 		if i < 0 {
 			return nil
@@ -81,8 +82,20 @@ func (c *itemChange) stageUpdates(ctx context.Context, planned []*pb.Collection)
 			c.Progress.AddWarning([]byte(source.collection.Name), "not updated, because it was published again during the update")
 			return err
 		}
-		return source.stageUpdate(ctx)
+		if sources = append(sources, source); c.message.JobId == 0 {
+			return nil
+		}
+		return source.openScheduledUpdate()
 	})
+	if err != nil {
+		return err
+	}
+	for _, source := range sources {
+		if err := source.stageUpdate(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // hasLaterIndex reports whether any entries of s.view are from a publish after the state planned of its collection.
@@ -151,11 +164,6 @@ func (s *itemSource) stageUpdate(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if s.message.JobId != 0 {
-		if err := s.openScheduledUpdate(); err != nil {
-			return err
-		}
-	}
 	// A schedule's update takes no version from a path that its run has left out.
 	var exclusions *jobstate.Exclusions
 	if s.message.JobId != 0 && s.message.JobCollectionId == s.collection.Id {
@@ -167,10 +175,10 @@ func (s *itemSource) stageUpdate(ctx context.Context) error {
 		if exclusions.ExcludesSubtree(path) {
 			return policyKeep
 		}
-		kind, _, _ := s.pathRules.GetRule(path)
-		if kind == pb.PathRuleKind_PATH_RULE_KIND_MIRRORED {
+		if s.pathRules.IsMirrored(path) {
 			return policyMirror
 		}
+		kind, _, _ := s.pathRules.GetRule(path)
 		if _, isDiverged := divergedRoots.FindRoot(path); isDiverged || kind == pb.PathRuleKind_PATH_RULE_KIND_FIXED {
 			return policyKeep
 		}
@@ -178,7 +186,7 @@ func (s *itemSource) stageUpdate(ctx context.Context) error {
 	}
 	selected := &selector{collectionName: s.collection.Name, isMatched: true}
 	err = s.mergeItems(ctx, selected, getPolicy, func(merge *itemMerge) error {
-		for _, run := range listRuns(newSubtrees(s.pathRules.ListRoots(pb.PathRuleKind_PATH_RULE_KIND_MIRRORED))) {
+		for _, run := range s.listMirroredRuns() {
 			if err := merge.addEntries(ctx, run); err != nil {
 				return err
 			}
@@ -189,6 +197,10 @@ func (s *itemSource) stageUpdate(ctx context.Context) error {
 		s.selectors = append(s.selectors, selected)
 	}
 	return err
+}
+
+func (s *itemSource) listMirroredRuns() []*pb.IndexRun {
+	return listRuns(newSubtrees(s.pathRules.ListRoots(pb.PathRuleKind_PATH_RULE_KIND_MIRRORED)))
 }
 
 // listRuns returns disjoint runs, in path order, that cover roots. A root and the paths beneath it are two runs,

@@ -106,16 +106,6 @@ func (u *scheduledUpdate) selectVersion(current *pb.FileVersion, old leaf) (*pb.
 	return saved, nil
 }
 
-// defersDeletion reports whether the run has saved item, which the index lacks. It may have been renamed to a path that only the
-// next run saves. u may be nil.
-func (u *scheduledUpdate) defersDeletion(item *pb.FileVersion) (bool, error) {
-	if u == nil || !u.coversPath(item.Path) {
-		return false, nil
-	}
-	saved, err := u.findSavedVersion(item)
-	return saved != nil, err
-}
-
 // pinCurrentVersion is pinVersion for an entry of the index. If a schedule has not saved that, it stages the run's version or
 // keeps old, and returns false.
 func (m *itemMerge) pinCurrentVersion(ctx context.Context, current *pb.FileVersion, old leaf) (isNew bool, _ error) {
