@@ -1,6 +1,6 @@
 # A second reader of changed tests
 
-A model that had written none of these changes read every change to an existing test, fixture or harness since 9513161f.
+A model that had written none of these changes read every change to an existing test, fixture or harness from 9513161f to 104bbfdc.
 It asked whether each keeps its limits, timing, workload, seeds and assertions, and whether its reason holds.
 
 ## Weaker, and replaced
@@ -32,12 +32,13 @@ The four tests in virtual time passed 10 runs of 10. The reader wrote these repl
 | `TestDivergedReplicas` | Each call keeps its limit of 2 minutes. Only the accidental limit on the sum of all waits is gone, which no promise states |
 | The whole-system model | Stricter for unstable copies, for a transfer's guests, and for a file that is named after its directory |
 | Its updating schedule | The workload now protects the user's other collections first, because a schedule pins only saved versions. So the model no longer meets an unsaved one; `TestSchedulePinsOnlySavedVersionsOutsideItsPath` does |
-| The model of projects | It expects the other of two results, as exactly, for [a fixed bug](../bugs/projects-and-snapshots/update_drops_deleted_file_added_by_name.md) |
+| The model of projects | It expects the other of two results, as exactly, for [a fixed bug](../bugs/projects-and-snapshots/update_drops_deleted_file_added_by_name.md), and mirrors a named path that becomes a directory |
 | `log-v5.digests` | Four lines, for the new rules of `cancel_job` and `delete_group`. No digest or fixture of versions 1 to 4 has changed |
 | `agent_cache` of the fixtures | It also replaces the recorded boot, and only where one is recorded. The assertions are the same |
 | `TestTimeoutOfItemChangesBoundsOnlyTheTimeWithoutProgress` | It calls `UpdateItems` with `OwnedOnly`, which skips a check of the version and uses the same stream and timer |
 | The queue of uploads, lookups, totals, ACLs and certificates | New arguments or names, and new cases. The totals' comparison with a full count includes the digest |
 | `GetSiteRelease` among the calls that a user may make | Intended, so that a refusal can name lagging nodes. The test requires that the reply has nothing else |
+| The tests of paced uploads | Their uploads now share a modelled link, instead of sleeping. Counts and bounds are the same |
 | The fake admission of fetches | Its queue now advances, since a fetch no longer waits for a stalled one. A new test has the stalled case |
 | `AdmitDownload` among the unordered methods | Like `AdmitUpload`, it changes only a queue in memory |
 | The repair without margin, and `wget` | Stricter: exactly one group is rebuilt, and both forms of the URL run |
