@@ -8,6 +8,7 @@ import (
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -94,4 +95,25 @@ func TestTransfersFollowACollectionToAnotherAgent(t *testing.T) {
 			require.Zero(t, f.callCounts["resolve"], "the second read knows the new agent")
 		})
 	}
+}
+
+func TestAgentLookupDoesNotEndTheFetchOfAChangingProject(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, requestCount := newFakeFederation(), 0
+		f.version = &pb.ListingVersion{ProjectId: 1, ItemVersion: 1}
+		f.addFile(1, "unsaved", 10)
+		f.wrapOrigin = func(_ context.Context, getResponse func() []byte) (io.Reader, error) {
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			if requestCount++; requestCount > (maxRecheckCount+2)*agentLookupPassCount {
+				return bytes.NewReader(getResponse()), nil
+			}
+			f.version = &pb.ListingVersion{ProjectId: 1, ItemVersion: f.version.ItemVersion + 1}
+			return nil, errRefused
+		}
+		result := f.fetchWithEngine(t, NewEngine(f, time.Hour), t.TempDir(), SourceAuto)
+		require.NoError(t, result.err)
+		require.Empty(t, result.failures)
+	})
 }

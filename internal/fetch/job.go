@@ -70,9 +70,12 @@ func (j *job) fetchFiles(ctx context.Context) {
 		}
 		if j.ctx.Err() != nil {
 			j.reviseDenials(context.Cause(j.ctx))
-		} else if slices.ContainsFunc(j.files, (*file).needsRefresh) ||
-			(passIndex+1)%agentLookupPassCount == 0 && slices.ContainsFunc(j.files, (*file).hasUnavailableOrigin) {
-			j.refreshListing()
+		} else if slices.ContainsFunc(j.files, (*file).needsRefresh) {
+			if err := j.refreshListing(); isSuperseded(err) {
+				j.abort(err)
+			}
+		} else if (passIndex+1)%agentLookupPassCount == 0 && slices.ContainsFunc(j.files, (*file).hasUnavailableOrigin) {
+			_ = j.refreshListing() // No source has refused a file, so another version of the project ends nothing.
 		}
 		j.findLaterCopies()
 		j.removeFinishedFiles()
@@ -193,9 +196,9 @@ func (j *job) classifyAbsence(listingErr error) error {
 var errEndOfRange = errors.New("end of the requested part of the listing")
 
 // refreshListing resolves the job's paths again. It takes the current agents, copies, manifests and key epochs, which
-// moves, compaction, repair and resharing change, and ends the transfer if the reader has lost access altogether or the
-// project has changed. The versions that the job transfers never change.
-func (j *job) refreshListing() {
+// moves, compaction, repair and resharing change, and ends the transfer if the reader has lost access altogether. It returns
+// the listing's error. The versions that the job transfers never change.
+func (j *job) refreshListing() error {
 	j.tables.clearLocations()
 	listed, manifests, remaining := map[*file]bool{}, maps.Clone(j.manifests), j.files
 	request := &pb.ResolveFetchRequest{StartAfter: j.startAfter}
@@ -225,12 +228,12 @@ func (j *job) refreshListing() {
 	if errcode.Get(err) == errcode.NotFound {
 		err = j.classifyAbsence(err)
 	}
-	if errcode.IsRefusal(err) || isSuperseded(err) {
+	if errcode.IsRefusal(err) {
 		j.abort(err)
 	}
 	if err != nil && !errors.Is(err, errEndOfRange) {
 		j.reviseDenials(err)
-		return
+		return err
 	}
 	// The owner still reads a version whose path has changed.
 	unlisted := slices.DeleteFunc(slices.Clone(j.files), func(f *file) bool {
@@ -254,6 +257,7 @@ func (j *job) refreshListing() {
 	if hasRetried {
 		j.denialRetryCount++
 	}
+	return nil
 }
 
 // listPages passes the pages of the transfer's query, merged with request, to visit. It resumes a
