@@ -76,6 +76,10 @@ func parseDOI(text string) (string, error) {
 	if groups[1] == "" {
 		return groups[2], nil
 	}
+	// A final "#" is no fragment, but may be the check character of a SICI.
+	if rest, hasSuffix := strings.CutSuffix(groups[2], "#"); hasSuffix {
+		groups[2] = rest + "%23"
+	}
 	parsed, err := url.Parse("https://doi.org/" + groups[2])
 	if err != nil {
 		return "", errcode.New(errcode.Invalid, "DOI: %w", err)

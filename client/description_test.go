@@ -57,3 +57,12 @@ func TestDescriptionIsTakenAsPasted(t *testing.T) {
 	}
 	require.Equal(t, KindInvalid, GetErrorKind(normalizeDescription(&pb.ProjectDescription{Doi: "https://doi.org/10.1234/50%"})))
 }
+
+func TestDOIURLKeepsAFinalNumberSign(t *testing.T) {
+	const expected = "10.1002/(SICI)1099-050X(199823/24)37:3/4<197::AID-HRM2>3.0.CO;2-#"
+	for _, pasted := range []string{expected, "https://doi.org/" + expected, "https://doi.org/" + expected[:len(expected)-1] + "%23"} {
+		actual, err := parseDOI(pasted)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual, pasted)
+	}
+}
