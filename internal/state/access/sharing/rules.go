@@ -148,6 +148,20 @@ func (r PathRules) IsNamed(path []byte) bool {
 	return found && kind == pb.PathRuleKind_PATH_RULE_KIND_NAMED && len(root) == len(path)
 }
 
+// IsSubtreeRemoved reports whether a removal is in force for root and for every path beneath it.
+func (r PathRules) IsSubtreeRemoved(root []byte) bool {
+	isRemoved := func(path []byte) bool {
+		kind, _, _ := r.GetRule(path)
+		return kind == pb.PathRuleKind_PATH_RULE_KIND_REMOVED
+	}
+	for path := range r {
+		if names.IsWithin([]byte(path), root) && !isRemoved([]byte(path)) {
+			return false
+		}
+	}
+	return isRemoved(root)
+}
+
 // ListRoots returns, in byte order, the paths whose own rule is in force and of kind.
 func (r PathRules) ListRoots(kind pb.PathRuleKind) []string {
 	var roots []string

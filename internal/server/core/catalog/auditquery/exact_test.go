@@ -211,3 +211,29 @@ func TestAuditKeepsTheSeedOfADeletedStripeForADuplicateWhoseOriginalHasNoCopy(t 
 	require.Empty(t, f.listRecords("data:duplicate", view.ActionReadKeys), "the expected failure is absent; update the known issues")
 	t.Skip("expected failure: nothing relates a deleted stripe to the hashes that it held")
 }
+
+func TestAdditionOfItsDirectoryDoesNotEndTheRemovalOfAFile(t *testing.T) {
+	f := newStudyFixture(t)
+	f.removePaths(catalogtest.Alice, "study", "data/a")
+	f.addPaths("data")
+	f.createTag("v1")
+	f.fetchAsBob(&pb.ResolveFetchRequest{Name: "study"})
+	f.fetchAsBob(&pb.ResolveFetchRequest{Name: names.JoinTaggedName("study", "v1")})
+	f.requireFetchCounts(map[string]int{"data:a": 0, "study:data/a": 0, "data:private": 2})
+
+	f.addPaths("data/a")
+	f.fetchAsBob(&pb.ResolveFetchRequest{Name: "study"})
+	f.requireFetchCounts(map[string]int{"data:a": 1, "study:data/a": 1, "data:private": 3})
+}
+
+func TestAdditionBeneathARemovedDirectoryIsAudited(t *testing.T) {
+	f := newStudyFixture(t)
+	id := f.RegisterCollection("tree")
+	f.PublishFiles(catalogtest.NewFile(id, "raw/a", 1), catalogtest.NewFile(id, "raw/b", 2))
+	f.addPaths("tree")
+	f.removePaths(catalogtest.Alice, "study", "tree/raw")
+	f.addPaths("tree/raw/a")
+	f.addPaths("tree")
+	f.fetchAsBob(&pb.ResolveFetchRequest{Name: "study"})
+	f.requireFetchCounts(map[string]int{"tree:raw": 1, "tree:raw/a": 1, "tree:raw/b": 0})
+}

@@ -48,6 +48,8 @@ type auditFilter struct {
 	tagVersions map[projectTag][]uint64
 	// isWithdrawn holds whether path has been withdrawn from a view.
 	isWithdrawn map[sharing.View]bool
+	// isRemoved holds the results of isPathRemoved.
+	isRemoved map[projectVersion]bool
 	// formerPaths are, in the audit of a project, those that overlap path and were removed or updated.
 	formerPaths map[string]bool
 	// visibilities is loaded on first use.
@@ -70,6 +72,8 @@ type pathChange struct {
 	isRemoval bool
 	// isUnrelated marks an addition whose paths do not overlap the path.
 	isUnrelated bool
+	// isRestore marks a restore, which may have lost versions.
+	isRestore bool
 }
 
 // seedContent is the files within an audit's path that the seed of a stripe opens.
@@ -111,6 +115,7 @@ func (f *auditFilter) hasOverlappingPath(record *pb.AuditRecord) bool {
 func (f *auditFilter) loadChanges(ctx context.Context, reportProgress func() error) error {
 	f.changes, f.formerPaths = map[string][]*pathChange{}, map[string]bool{}
 	f.tagVersions, f.isWithdrawn = map[projectTag][]uint64{}, map[sharing.View]bool{}
+	f.isRemoved = map[projectVersion]bool{}
 	undecided := map[uint64]*pathChange{}
 	for _, id := range f.historyIDs {
 		var previousVersion uint64
@@ -228,7 +233,7 @@ func (f *auditFilter) toPathChange(record *pb.AuditRecord, previousVersion uint6
 	change, selected := &pathChange{version: record.ProjectVersion}, f.getPath(record)
 	switch {
 	case record.Action == "restore":
-		change.version = previousVersion + 1 // The additions of the versions in between are lost.
+		change.version, change.isRestore = previousVersion+1, true // The additions of the versions in between are lost.
 	case record.Action == "remove":
 		change.isRemoval = true
 		// A removal of federation version 1 has no version that orders it with the reads.
@@ -350,7 +355,11 @@ func (f *auditFilter) filterRecord(record *pb.AuditRecord, visit func(*pb.AuditR
 			return err
 		}
 	case record.Action == "fetch" && record.IsProject && len(f.path) > 0:
-		isRelevant = isHistoryLost || f.mayHoldPath(record.Name, record.ProjectVersion)
+		mayServe, err := f.mayServePath(record, record.ProjectVersion)
+		if err != nil {
+			return err
+		}
+		isRelevant = isHistoryLost || mayServe
 	}
 	record.Paths = slices.DeleteFunc(record.Paths, func(path []byte) bool {
 		return !names.IsWithin(path, selected) && (!isRelevant || !names.IsWithin(selected, path))

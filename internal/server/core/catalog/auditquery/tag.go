@@ -23,8 +23,8 @@ func (f *auditFilter) mayTagServePath(record *pb.AuditRecord) (bool, error) {
 	}
 	// The ID of a tag is the version that created it, which changed no item.
 	tagVersion, collections := versions[count-1], f.resolved.SelectCollections(f.path)
-	if mayHold := f.mayHoldPath(record.Name, tagVersion); !mayHold || len(collections) != 1 {
-		return mayHold, nil
+	if mayHold, err := f.mayServePath(record, tagVersion); !mayHold || len(collections) != 1 {
+		return mayHold, err
 	}
 	tagView := sharing.View{ProjectID: record.NameId, ItemVersion: tagVersion, TagID: tagVersion, HoldVersion: record.ProjectVersion}
 	isWithdrawn, isKnown := f.isWithdrawn[tagView]
