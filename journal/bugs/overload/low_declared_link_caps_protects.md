@@ -8,6 +8,7 @@
 
 **Fix.** The core measures what ended uploads have delivered, and [probes](../../decisions/paced-uploads.md#a-link-that-is-faster-than-declared) during a long backlog.
 Above 110% of the declared rate it stops delaying uploads, also the running ones. The tester's script, with twelve jobs of 3 MB, now takes 7.5 s.
+Sixteen jobs of 4 MB with 1 Mbit/s declared took 48 s on a loaded machine and 14 s in a second run, against 86 s on 359f116d. The cause of the 48 s was not found.
 
 **Tests.** `TestLowDeclaredRateDoesNotCapPacedUploads`, `TestProbeFindsLinkThatBecameFasterDuringBacklog`, `TestFewUploadsProbeCorrectlyDeclaredLink`, `TestPacedUploadTakesTheRateOfItsRenewal`.
 The model in two earlier tests had a link without a limit, which a probe detects. It now has the declared rate, and their bounds are unchanged.
