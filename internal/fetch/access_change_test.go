@@ -117,3 +117,36 @@ func TestAgentLookupDoesNotEndTheFetchOfAChangingProject(t *testing.T) {
 		require.Empty(t, result.failures)
 	})
 }
+
+// movingProjectFederation also changes the project's version when the collection moves.
+type movingProjectFederation struct{ movingFederation }
+
+func (f movingProjectFederation) OpenOrigin(
+	ctx context.Context, collection *pb.Collection, count int, request *pb.ReadOriginRequest,
+) (io.ReadCloser, error) {
+	f.mutex.Lock()
+	f.version = &pb.ListingVersion{ProjectId: 1, ItemVersion: 2}
+	f.mutex.Unlock()
+	return f.movingFederation.OpenOrigin(ctx, collection, count, request)
+}
+
+func (f movingProjectFederation) GetName(ctx context.Context, name string) (*pb.NameInfo, error) {
+	info, err := f.movingFederation.GetName(ctx, name)
+	if f.hasMoved.Load() {
+		info.Collections[0].Id, info.Collections[0].AgentSite = 1, "other"
+	}
+	return info, err
+}
+
+func TestFetchOfAChangedProjectFollowsACollectionToAnotherAgent(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFakeFederation()
+		f.version = &pb.ListingVersion{ProjectId: 1, ItemVersion: 1}
+		f.addFile(1, "unsaved", 10)
+		engine := NewEngine(movingProjectFederation{movingFederation{f, errRefused, &atomic.Bool{}}}, time.Hour)
+		result := f.fetchWithEngine(t, engine, t.TempDir(), SourceAuto)
+		require.NoError(t, result.err)
+		require.Empty(t, result.failures)
+	})
+}

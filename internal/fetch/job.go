@@ -75,7 +75,7 @@ func (j *job) fetchFiles(ctx context.Context) {
 				j.abort(err)
 			}
 		} else if (passIndex+1)%agentLookupPassCount == 0 && slices.ContainsFunc(j.files, (*file).hasUnavailableOrigin) {
-			_ = j.refreshListing() // No source has refused a file, so another version of the project ends nothing.
+			j.lookUpAgents()
 		}
 		j.findLaterCopies()
 		j.removeFinishedFiles()
@@ -160,6 +160,22 @@ func (f *file) followCollection(current *pb.Collection) {
 	}
 	if f.collection = current; errcode.IsRefusal(f.originErr) || isRetryable(f.originErr) {
 		f.originErr = nil
+	}
+}
+
+// lookUpAgents follows moved collections. No source has refused a file, so another version of the project does not
+// end the transfer. The core then refuses the pinned listing, but the name's record has the agents of its collections.
+func (j *job) lookUpAgents() {
+	if !isSuperseded(j.refreshListing()) {
+		return
+	}
+	info, err := j.pin.lookUpName(j.ctx, j.getIdleTimeout())
+	if err != nil {
+		return // A later pass repeats the lookup.
+	}
+	collections, _ := indexPage(&pb.FetchPage{Collections: info.GetCollections()})
+	for _, f := range j.files {
+		f.followCollection(collections[f.entry.GetFile().GetCollectionId()])
 	}
 }
 

@@ -7,8 +7,12 @@ A regression of 4f13690c.
 
 **Cause.** A job that waits for an agent refreshes its listing to learn of a move. Every refresh ended the transfer if the project had another version.
 
-**Fix.** Only a refresh after a source's refusal or an unavailable copy does that.
+**Fix.** Only a refresh after a source's refusal or an unavailable copy does that. The core refuses the pinned listing of a changed project,
+so `lookUpAgents` then takes the agents from the name's record.
 
-**Cost.** Once the project has changed, a running transfer cannot learn that a stopped agent's collection has moved, and waits for its timeout as in 359f116d.
+**First attempt.** 4e4be07c only ignored the version's error, and so no longer followed `publish --move` from a stopped agent once the project had changed.
+A fetch with `--timeout 40s` ended 39 s after the move, and now ends after 3 s (one run each).
 
-**Test.** `TestAgentLookupDoesNotEndTheFetchOfAChangingProject`.
+**Cost.** One `GetName` call in every eighth pass of a job that waits for an agent while its project has another version.
+
+**Tests.** `TestAgentLookupDoesNotEndTheFetchOfAChangingProject`, `TestFetchOfAChangedProjectFollowsACollectionToAnotherAgent`.
