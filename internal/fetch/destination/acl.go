@@ -5,6 +5,7 @@ import (
 	"os"
 
 	"github.com/fedstore/fedstore/internal/base/acl"
+	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
 // getEffectiveMode returns current, the mode of open, as an agent would index it.
@@ -20,4 +21,26 @@ func keepACLMask(open *os.File, current, expected fs.FileMode) fs.FileMode {
 		return expected
 	}
 	return expected | current&acl.GroupBits
+}
+
+// restrictNewDescendants withholds from new entries the access that version or an ancestor (ancestorBits) does not give, but the kept
+// mask of an inherited ACL does. It must precede the first use of open, the handle of d, for an entry.
+func (d *Directory) restrictNewDescendants(open *os.File, version *pb.FileVersion, ancestorBits fs.FileMode) {
+	const groupSearchBit, otherSearchBit = 0o010, 0o001
+	current := fs.ModePerm
+	if info, err := open.Stat(); err == nil {
+		current = info.Mode()
+	}
+	if current&(groupSearchBit|otherSearchBit) == 0 {
+		return
+	}
+	clearedBits := ancestorBits
+	if version != nil && current&^fs.FileMode(version.GetMode())&groupSearchBit != 0 && hasDefaultACL(open) {
+		clearedBits |= acl.GroupBits
+		if version.GetMode()&otherSearchBit == 0 {
+			clearedBits |= 0o007 // With an empty mask, the named users get the permissions for others.
+		}
+	}
+	d.clearedNewDescendantBits = clearedBits
+	d.clearedNewChildBits |= clearedBits
 }

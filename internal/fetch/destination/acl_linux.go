@@ -20,3 +20,9 @@ func readACL(open *os.File) (restriction acl.Restriction) {
 	}
 	return restriction
 }
+
+// hasDefaultACL is true for each directory that has inherited a POSIX ACL.
+func hasDefaultACL(open *os.File) bool {
+	size, err := unix.Fgetxattr(int(open.Fd()), "system.posix_acl_default", nil)
+	return err == nil && size > 0
+}

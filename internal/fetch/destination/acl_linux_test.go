@@ -110,3 +110,42 @@ func TestACLOfTheOutputDirectoryDoesNotExposeARestrictedRoot(t *testing.T) {
 		})
 	}
 }
+
+// copyACLToDefault makes new entries of the directory at path inherit its ACL.
+func copyACLToDefault(t *testing.T, path string) {
+	value := make([]byte, 256)
+	size, err := unix.Getxattr(path, "system.posix_acl_access", value)
+	require.NoError(t, err)
+	require.NoError(t, unix.Setxattr(path, "system.posix_acl_default", value[:size], 0))
+}
+
+func TestInheritedACLDoesNotExposeNewEntriesOfARestrictedDirectory(t *testing.T) {
+	for name, test := range map[string]struct {
+		options                             Options
+		rootMode, parentMode                uint32
+		hasDefaultACL                       bool
+		expectedMode, expectedDirectoryMode fs.FileMode
+	}{
+		"restricted directory":    {Options{}, 0o750, 0o700, true, 0o600, 0o700},
+		"overwrite":               {Options{Overwrite: true}, 0o750, 0o700, true, 0o600, 0o700},
+		"restricted root":         {Options{}, 0o700, 0o750, true, 0o600, 0o700},
+		"no restriction":          {Options{}, 0o750, 0o750, true, 0o644, 0o755},
+		"ACL that is not default": {Options{}, 0o750, 0o700, false, 0o644, 0o755},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			require.NoError(t, os.MkdirAll(filepath.Join(directory, "a/b"), 0o700))
+			for _, path := range []string{".", "a", "a/b"} {
+				setNamedUserACL(t, filepath.Join(directory, path), 7, 0)
+				if test.hasDefaultACL {
+					copyACLToDefault(t, filepath.Join(directory, path))
+				}
+			}
+			_, err := fetchEntries(t, directory, test.options, newDirectoryEntry("", test.rootMode), newDirectoryEntry("a", test.parentMode),
+				newDirectoryEntry("a/b", 0o750), testEntry{path: "a/b/new", mode: 0o644, data: []byte("1")},
+				newDirectoryEntry("a/c", 0o755), testEntry{path: "a/new", mode: 0o644, data: []byte("2")})
+			require.NoError(t, err)
+			requireModes(t, directory, map[string]fs.FileMode{"a/b/new": test.expectedMode, "a/c": test.expectedDirectoryMode, "a/new": test.expectedMode})
+		})
+	}
+}

@@ -36,6 +36,8 @@ type Directory struct {
 	clearedChildBits fs.FileMode
 	// clearedNewChildBits are cleared too, but an existing entry keeps them.
 	clearedNewChildBits fs.FileMode
+	// clearedNewDescendantBits are the clearedNewChildBits that existing subdirectories take over.
+	clearedNewDescendantBits fs.FileMode
 	// referenceCount counts the unfinished entries, and the listing until it has passed the directory.
 	referenceCount atomic.Int64
 	// listedNames and hasFiles are written by the listing, and read when the directory is finished.
@@ -129,6 +131,9 @@ func (d *Directory) openInParent(parent *openDirectory, mode openMode) (*openDir
 			open.closeDirectory()
 			return nil, err
 		}
+	}
+	if !d.isCreated {
+		d.restrictNewDescendants(open.handle, d.version, d.parent.clearedNewDescendantBits)
 	}
 	d.isRestricted = true
 	d.tree.Mirror.recordDirectory(d.path, false)

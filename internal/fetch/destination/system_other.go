@@ -24,6 +24,8 @@ func (f *File) setAttributes(open *os.File, parent *openDirectory, name string, 
 
 func readACL(*os.File) acl.Restriction { return acl.Restriction{} }
 
+func hasDefaultACL(*os.File) bool { return false }
+
 // finishPartial syncs first, because a delayed write would change the mtime.
 func (f *File) finishPartial(parent *openDirectory) error {
 	if err := f.partial.Sync(); err != nil {

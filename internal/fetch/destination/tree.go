@@ -159,6 +159,7 @@ func (t *Tree) adoptTop(version *pb.FileVersion) {
 	}
 	isSearchableByACL := current&^fs.FileMode(version.GetMode())&0o010 != 0 && readACL(t.top.handle).IsExtended
 	if top.keepsACLMask() {
+		defer top.restrictNewDescendants(t.top.handle, version, 0) // It needs the mode after restrictMode.
 		current = getEffectiveMode(t.top.handle, current)
 		if isSearchableByACL {
 			top.clearedNewChildBits = 0o070

@@ -12,7 +12,8 @@ permissions for others, which apply to the named users. Any other output directo
 and new entries directly in it lose their group bits, as in 359f116d.
 
 **Rejected.** Clearing the permissions for others in that last case too would hide restored files from the colleagues whom the live directory's ACL names.
-So those users can still read a world-readable file that a plain fetch writes there.
+So those users can still read a world-readable file that a plain fetch writes there, unless the directory
+[has a default ACL](inherited_acl_exposes_new_files_of_restricted_directory.md).
 
 **Cost.** An ACL on a mirror's directory cannot share a source whose root is private. A restored entry directly in a directory that is shared only by an ACL lacks its group bits.
 
