@@ -22,7 +22,13 @@ risk for `disk remove`, `site leave`, `restore confirm` and `protect`, whose sec
 | The Makefile set `RAPID_SEED` | The property tests of 26 packages would repeat the same cases in every run. A new seed had just exposed a wrong test | They draw new seeds again |
 | `TestScanEqualsReferenceAfterRandomChanges` accepts withheld deletions after a history that equals a restore | That reason holds. But the confirming scan is a whole one, and would correct any error of a partial scan | The first scan must also have indexed every existing path. It passed with the seed that had failed, and 1,000 new cases |
 
-The four tests in virtual time passed 10 runs of 10. The reader wrote these replacements, so they have had no second reader.
+The four tests in virtual time passed 10 runs of 10. The reader wrote these replacements (`c7798dd1`), so another model read them, and the
+changes of `741b1d0c`, `463cb3f5` and `e9e6c974`, without running them. It agrees with the rows below on paced uploads and the model of projects, and adds these:
+
+| Change | Verdict |
+|---|---|
+| `c7798dd1`: five tests and the scan test | Each is stricter than what it replaces. Three have their original commands, timeouts and assertions again, in virtual time instead of on real processes. The new test of `protect` has the original assertions, with fewer preceding steps. The upgrade test still repeats a command that got no reply, so it would accept one that hangs only at its first run. The scan test only gains an assertion |
+| `e9e6c974`: the simulated registry has the supported federation version | As strict. The protocol reads that field only for the limit of a voter's groups, which the existing tests thus keep exercising. Seeds, faults and assertions are the same, and a new test covers version 4 |
 
 ## As strict, or stricter
 
