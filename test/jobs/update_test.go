@@ -132,3 +132,36 @@ func TestScheduleKeepsARenamedFileUntilItsNewPathIsSaved(t *testing.T) {
 		})
 	}
 }
+
+func TestScheduleRemovesADeletedFileThatHasAnUnsavedDuplicate(t *testing.T) {
+	runFixture(t, newSmallFiles(), func(f *fixture) {
+		writeFileWithMtime := func(path, content string, mtimeSeconds int64) {
+			f.writeFile(path, []byte(content))
+			require.NoError(f.t, os.Chtimes(filepath.Join(f.root, path), time.Time{}, time.Unix(mtimeSeconds, 0)))
+		}
+		writeFileWithMtime("raw/private", "private", 1000)
+		writeFileWithMtime("raw/marker", "", 1000)
+		f.createSavedProject("data:")
+		writeFileWithMtime("duplicate", "private", 2000)
+		writeFileWithMtime("other_marker", "", 2000)
+		require.NoError(f.t, os.Remove(filepath.Join(f.root, "raw/private")))
+		require.NoError(f.t, os.Remove(filepath.Join(f.root, "raw/marker")))
+		f.runCommand(0, "job", "wait", f.startJob("data:raw", "--every", "1h", "--update-project", "study"))
+		f.runCommand(3, "stat", "study:data/raw/private")
+		f.runCommand(3, "stat", "study:data/raw/marker")
+	})
+}
+
+func TestScheduleRemovesARenamedFileThatHasNoCopy(t *testing.T) {
+	runFixture(t, newSmallFiles(), func(f *fixture) {
+		require.NoError(f.t, os.Mkdir(filepath.Join(f.root, "docs"), 0o755))
+		f.writeFile("docs/protocol", []byte("protocol"))
+		f.runCommand(0, "project", "create", "study")
+		f.runCommand(0, "project", "add", "study", "data:")
+		f.runCommand(0, "stat", "study:data/docs/protocol")
+		require.NoError(f.t, os.Rename(filepath.Join(f.root, "docs"), filepath.Join(f.root, "documents")))
+		f.runCommand(0, "job", "wait", f.startJob("data:raw", "--every", "1h", "--update-project", "study"))
+		f.runCommand(3, "stat", "study:data/docs")
+		f.runCommand(0, "fetch", "study:", f.t.TempDir())
+	})
+}

@@ -13,7 +13,8 @@ that is neither pinned nor saved (`update_renames.go`).
 **Rejected.** Deferring every deletion that the last snapshot lacks would keep sharing deleted files, and would miss a move out of the schedule's path.
 Pinning the new path would share a version without a copy, since a copy belongs to a path.
 
-**Cost.** An update with a deletion reads the mirrored entries twice, and holds the hashes of the unsaved ones. A deleted file stays while an equal one is unsaved.
+**Cost.** An update with a deletion reads the mirrored entries twice, and holds the hashes of the unsaved ones. It caused two regressions,
+with [duplicates](schedule_keeps_sharing_deleted_file_with_unsaved_duplicate.md) and [items without a copy](schedule_keeps_renamed_item_without_copy.md).
 A file that was both renamed and edited counts as deleted, and returns with the next `protect`.
 
 **Test.** `TestScheduleKeepsARenamedFileUntilItsNewPathIsSaved`.

@@ -24,6 +24,16 @@ func (r *TreeReader) classifyCopy(durableCopy *pb.DurableCopy) (_ copystate.Stat
 	return copystate.Classify(facts), err
 }
 
+// HasSavedCopy reports whether the path and hash of file have a copy that is copystate.Saved.
+func (r *TreeReader) HasSavedCopy(file *pb.FileVersion) (bool, error) {
+	durableCopy, err := r.FindCopy(file)
+	if err != nil || durableCopy == nil {
+		return false, err
+	}
+	state, err := r.classifyCopy(durableCopy)
+	return err == nil && state == copystate.Saved, err
+}
+
 // FindRestorableSnapshot is FindLastSnapshot, but skips an entry that is missing or whose copy is deleted or lost.
 func (r *TreeReader) FindRestorableSnapshot(path []byte, snapshots []*pb.Snapshot) (*pb.Snapshot, error) {
 	return r.findSnapshotByState(path, snapshots, func(state copystate.State) bool {

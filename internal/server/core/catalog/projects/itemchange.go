@@ -54,7 +54,7 @@ type itemChange struct {
 	// changeDigest is that of pb.ProjectResponse.
 	changeDigest uint64
 	// withheldContents is nil until the update of a schedule meets a deleted item.
-	withheldContents map[contentKey]bool
+	withheldContents map[renameKey]bool
 	// failures name what the change leaves out, and refusals why it must not be published.
 	failures, refusals []*pb.FileFailure
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 )
 
-// contentKey is what a rename preserves of a version.
+// contentKey identifies the content of a version.
 type contentKey struct {
 	entryType pb.EntryType
 	hash      string
@@ -18,6 +18,16 @@ type contentKey struct {
 
 func getContentKey(file *pb.FileVersion) contentKey {
 	return contentKey{file.GetType(), string(file.GetHash())}
+}
+
+// renameKey is what a rename preserves of a version. A duplicate has another mtime, unless its tool copies that too.
+type renameKey struct {
+	contentKey
+	mtimeNanos int64
+}
+
+func getRenameKey(file *pb.FileVersion) renameKey {
+	return renameKey{getContentKey(file), file.MtimeNs}
 }
 
 // defersDeletion reports whether the update of a schedule keeps item, which the index lacks, because it may have been renamed to
@@ -38,11 +48,19 @@ func (s *itemSource) defersDeletion(ctx context.Context, item *pb.FileVersion) (
 	if view.IsParent(item) {
 		return s.hasWithheldContentBeneath(item.Path)
 	}
-	isDeferred := s.withheldContents[getContentKey(item)]
+	isDeferred, err := s.isRenamedWithCopy(item)
 	if isDeferred && !item.Type.IsDirectory() {
 		s.Progress.AddWarning(s.getProjectPath(item.Path), "not removed, because its content is at a new path that is in no snapshot")
 	}
-	return isDeferred, nil
+	return isDeferred, err
+}
+
+// isRenamedWithCopy reports whether item matches s.withheldContents and has a saved copy, without which no member could read it.
+func (s *itemSource) isRenamedWithCopy(item *pb.FileVersion) (bool, error) {
+	if !s.withheldContents[getRenameKey(item)] {
+		return false, nil
+	}
+	return s.schedule.tree.HasSavedCopy(item)
 }
 
 // hasWithheldContentBeneath reports whether the item of directory must stay, with its mode, for an item that is kept in it.
@@ -54,8 +72,12 @@ func (s *itemSource) hasWithheldContentBeneath(directory []byte) (_ bool, err er
 	defer func() { err = errors.Join(err, items.Close()) }()
 	for range names.WalkSubtree(items, directory, nil) {
 		s.Progress.AddWork()
-		if item, err := items.GetFile(); err != nil || s.withheldContents[getContentKey(item)] {
-			return err == nil, err
+		item, err := items.GetFile()
+		if err != nil {
+			return false, err
+		}
+		if isRenamed, err := s.isRenamedWithCopy(item); isRenamed || err != nil {
+			return isRenamed, err
 		}
 	}
 	return false, nil
@@ -66,7 +88,7 @@ func (c *itemChange) loadWithheldContents(ctx context.Context) error {
 	if c.withheldContents != nil {
 		return nil
 	}
-	c.withheldContents = map[contentKey]bool{}
+	c.withheldContents = map[renameKey]bool{}
 	for _, source := range c.sources {
 		if source.schedule != nil {
 			if err := source.addWithheldContents(ctx); err != nil {
@@ -108,7 +130,7 @@ func (s *itemSource) addWithheldContents(ctx context.Context) (err error) {
 				return err
 			}
 			if getContentKey(known) != key {
-				s.withheldContents[key] = true
+				s.withheldContents[getRenameKey(file)] = true
 			}
 		}
 	}
