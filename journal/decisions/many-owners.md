@@ -81,11 +81,11 @@ The totals above combine them. Each entry has its own measurements on one machin
 
 | Target | Measurement |
 |---|---|
-| 1.35 times with 2,016 jobs | The share phase has no link limit, but takes 9 s, or 0.09 of the ratio: 576 commands start on 8 vCPUs, which were 92% busy in an earlier run. The three transfers alone take 1.34 times, of which 1.13 is bytes |
+| 1.35 times with 2,016 jobs | The share phase has no link limit, but takes 9 s, or 0.09 of the ratio: 576 commands start on 8 vCPUs, which were 92% busy in an earlier run. The three transfers alone take 1.34 times, and send 1.13 times the needed bytes |
 | 1.15 times the bytes | Protects send 1.21. One job at each site sends 1.10, with headers, the index load and the probes. The rest is the replicated manifests, handshakes and moved groups, which were not counted apart on machines |
 | 1.2 times with 14 jobs | Unchanged at 1.24 to 1.28. A protect waits for 14% of its time, and takes 48 s for a limit of 37 |
 | 4,000 connections | With one job at each site it has 3,000 to 3,300, most of them presumably the sockets between its 145 idle agents and their core and gateway |
-| Lookups, `cat` and grants | The median window's p99 is 43 to 53 ms, and a tenth exceed 0.8 s. In an earlier run the slow windows were those in which 144 clients started on the core's machine. A core on a machine of its own was not measured at this size |
+| Lookups, `cat` and grants | The median window's p99 is 43 to 53 ms, and a tenth exceed 0.8 s. In an earlier run the slow windows were mostly those in which 144 clients started on the core's machine. A core on a machine of its own was not measured at this size |
 | A starved machine | Its lookups still time out, and it sets the tail: its jobs cannot move |
 | 1.5 times at 1 TB | The workers' two vCPUs were 80 to 85% busy, much of it in the tunnel, and 15 to 17% stolen. The gateways' machines and the order of fetches limited the fetch, as described above |
 
