@@ -45,8 +45,8 @@ type groupState struct {
 	confirmedAt    atomic.Int64 // protocol.Status.ConfirmedAt
 	behindSince    atomic.Int64 // protocol.Status.BehindSince
 	isLeader       atomic.Bool
-	// isReceiving states that a snapshot is being received.
-	isReceiving atomic.Bool
+	// snapshotStream is nil unless a snapshot is being received.
+	snapshotStream atomic.Pointer[incomingStream]
 	// interruptedSnapshot belongs to the goroutine that replaces it by nil.
 	interruptedSnapshot atomic.Pointer[partialSnapshot]
 	// openReads is the batch that new reads join, or nil. The loop removes it before it starts it.

@@ -196,10 +196,12 @@ func (s server) SendSnapshot(stream pb.Raft_SendSnapshotServer) error {
 	if err := n.validateSnapshotHeader(siteID, header); err != nil {
 		return err
 	}
-	if !g.isReceiving.CompareAndSwap(false, true) {
+	incoming := newIncomingStream(stream, header.GetTransferId())
+	defer incoming.closeStream()
+	if !g.snapshotStream.CompareAndSwap(nil, incoming) {
 		return errcode.New(errcode.Conflict, "site %q is already receiving a snapshot of group %d", n.config.Site, g.id)
 	}
-	defer g.isReceiving.Store(false)
+	defer g.snapshotStream.Store(nil)
 	if err := stream.SendHeader(nil); err != nil {
 		return err
 	}
@@ -208,7 +210,7 @@ func (s server) SendSnapshot(stream pb.Raft_SendSnapshotServer) error {
 	if n.isStopped() {
 		return errStopped
 	}
-	snapshot, err := g.receiveSnapshot(header, stream)
+	snapshot, err := g.receiveSnapshot(header, incoming)
 	if err != nil {
 		return err
 	}

@@ -26,7 +26,7 @@ type partialSnapshot struct {
 }
 
 // GetSnapshotProgress tells the sender of an interrupted transfer where to continue. It fails with errcode.Conflict
-// while the group is receiving a snapshot.
+// while the group is receiving a snapshot, and ends that stream if its sender has lost it.
 func (s server) GetSnapshotProgress(
 	ctx context.Context, header *pb.RaftSnapshotHeader,
 ) (*pb.RaftSnapshotProgress, error) {
@@ -37,7 +37,8 @@ func (s server) GetSnapshotProgress(
 	if err != nil {
 		return nil, err
 	}
-	if g.isReceiving.Load() {
+	if incoming := g.snapshotStream.Load(); incoming != nil {
+		incoming.cancelIfAbandoned(header.GetTransferId())
 		return nil, errcode.New(errcode.Conflict, "a snapshot stream of group %d is still open", g.id)
 	}
 	progress := &pb.RaftSnapshotProgress{}
@@ -63,7 +64,7 @@ func waitForProgress(
 	return 0
 }
 
-// takePartialSnapshot returns the snapshot that header begins or continues. The caller must have set g.isReceiving.
+// takePartialSnapshot returns the snapshot that header begins or continues. The caller must have set g.snapshotStream.
 func (g *groupState) takePartialSnapshot(header *pb.RaftSnapshotHeader) (partialSnapshot, error) {
 	partial, firstIndex := g.interruptedSnapshot.Swap(nil), header.GetFirstChunkIndex()
 	if partial != nil {
@@ -93,10 +94,8 @@ func (g *groupState) retainPartialSnapshot(partial partialSnapshot) {
 	})
 }
 
-// receiveSnapshot reads the chunks after header. The caller must have set g.isReceiving, and hold storeMutex.
-func (g *groupState) receiveSnapshot(
-	header *pb.RaftSnapshotHeader, stream pb.Raft_SendSnapshotServer,
-) (*raftstore.IncomingSnapshot, error) {
+// receiveSnapshot reads the chunks after header. The caller must have set g.snapshotStream, and hold storeMutex.
+func (g *groupState) receiveSnapshot(header *pb.RaftSnapshotHeader, stream *incomingStream) (*raftstore.IncomingSnapshot, error) {
 	partial, err := g.takePartialSnapshot(header)
 	if err != nil {
 		return nil, err
@@ -110,7 +109,7 @@ func (g *groupState) receiveSnapshot(
 			return nil, errcode.New(errcode.Conflict, "a later leader has brought site %q past index %d",
 				g.node.config.Site, index)
 		}
-		if chunk, streamErr = stream.Recv(); streamErr == nil {
+		if chunk, streamErr = stream.receiveChunk(); streamErr == nil {
 			partial.chunkCount++
 		}
 		return chunk, streamErr

@@ -128,7 +128,7 @@ func (n *Node) GetLinkDelay(group raftgroup.ID) time.Duration {
 	g, peers := n.groups[group], n.peers.Load()
 	status, applyStartedAt := g.getStatus(), time.Duration(g.applyStartedAt.Load())
 	isApplySlow := applyStartedAt != 0 && time.Since(n.startedAt)-applyStartedAt > slowApplyDuration
-	if peers == nil || isApplySlow || status.IsReceivingBulk || g.isReceiving.Load() {
+	if peers == nil || isApplySlow || status.IsReceivingBulk || g.snapshotStream.Load() != nil {
 		return 0
 	}
 	for _, peer := range *peers {

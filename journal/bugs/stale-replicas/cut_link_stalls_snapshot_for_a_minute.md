@@ -1,11 +1,15 @@
-# A cut link stalls a Raft snapshot for a minute (open)
+# A cut link stalls a Raft snapshot for a minute
 
 **Found by** a tester (a model).
 
-**Symptom.** The link to a shard's leader is cut silently while a reset core receives its snapshot. The relay starts within seconds, but the core gets no vote for about a minute, during which five sites refuse every protect.
+**Symptom.** A core that was receiving a snapshot when its link to the leader was cut silently got its vote after 61 s, although a relay existed.
 
-**Cause, inferred.** `SendSnapshot` accepts one stream for each group, and the dead one keeps `isReceiving` until its keepalive expires.
+**Cause.** The sender gave up its connection, but the receiver kept the dead stream until its own keepalive ended after 60 s, and refused every other
+stream of that group.
 
-**Fix.** None is recorded.
+**Fix.** `GetSnapshotProgress`, which precedes each stream, ends the open one if it belongs to the same transfer, or has waited 20 s for a chunk. The
+received chunks stay. With the original script, the vote returned after 14 s.
 
-**Test.** `test/knownissues/hang/cut_link_stalls_snapshot_for_a_minute.py`, which is expected to fail.
+**Cost.** One goroutine for each chunk of 512 KiB. Below 200 kbit/s for one snapshot, a new leader replaces the previous leader's transfer.
+
+**Test.** `TestSnapshotResumesBesideItsSilentStream`, which took 61 s before, and takes 3 s.
