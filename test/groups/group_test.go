@@ -128,6 +128,19 @@ func TestAdministratorHandsOverTheNamesOfADisabledUser(t *testing.T) {
 	})
 }
 
+func TestOtherAdministratorsListTheNamesOfAnExpelledSite(t *testing.T) {
+	runLab(t, virtual.Run, func(l *lab) {
+		administrator := l.GetAdminProfile(deputy)
+		l.runWithProfile(administrator, exitDenied, "ls --owner @site01")
+		for _, site := range []string{deputy, member} {
+			l.runWithProfile(l.GetAdminProfile(site), 0, "site expel "+owner)
+		}
+		require.Regexp(l.t, `^collection +data .*\nproject +study `, l.runWithProfile(administrator, 0, "ls --owner @site01"))
+		l.runCommand(deputy, exitDenied, "ls --owner @site01")
+		l.runWithProfile(administrator, exitDenied, "ls --owner @site03")
+	})
+}
+
 func TestNewCommandsWaitForVersion4(t *testing.T) {
 	runLab(t, virtual.RunAtVersion3, func(l *lab) {
 		lines := []string{

@@ -1,11 +1,13 @@
-# Nobody can list the names of an expelled site's users (open)
+# Nobody can list the names of an expelled site's users
 
 **Found by** a tester (a model).
 
-**Symptom.** The collections of an expelled or destroyed site stay, and other administrators may transfer them. They cannot learn the name of one that was not shared.
+**Symptom.** `transfer` needs the name of a collection, but `ls --owner` was refused to every administrator once the owner's site was expelled or destroyed.
 
-**Cause.** `ls --owner` is permitted only to the administrators of the owner's site.
+**Cause.** Only the administrators of the owner's site were permitted, and their certificates are refused.
 
-**Fix.** None is recorded.
+**Fix.** `sharing.CanListOwnedNames` also permits those of the sites that may approve the transfer, while the owner's site is lost or expelled.
 
-**Test.** `test/knownissues/hang/names_of_expelled_users_cannot_be_listed.py`, which is expected to fail.
+**Cost.** One administrator of another site learns those names without a second site's approval. Each site's core already stores them.
+
+**Test.** `TestOtherAdministratorsListTheNamesOfAnExpelledSite`.

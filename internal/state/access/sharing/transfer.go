@@ -142,6 +142,12 @@ func GetAbandonedName(reader kv.Reader, registry *pb.SiteRegistry, adminSite, na
 	return access, nil
 }
 
+// CanListOwnedNames reports whether the administrators of adminSite may list the names of the users of ownerSite: it is their
+// own site, or it is lost or expelled, so that its own administrators cannot name what the others must transfer.
+func CanListOwnedNames(registry *pb.SiteRegistry, adminSite, ownerSite string) bool {
+	return adminSite == ownerSite || !isApprover(registry, ownerSite) && isApprover(registry, adminSite)
+}
+
 func (m *mutation) isApprovalValid(registry *pb.SiteRegistry, approval *pb.TransferApproval) bool {
 	isExpired := m.entry.TimeNanos-approval.TimeNs >= int64(membership.ApprovalLifetime) ||
 		m.entry.Version >= version.V2 && kv.IsFutureTime(approval.TimeNs, m.entry.TimeNanos)

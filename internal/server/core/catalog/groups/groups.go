@@ -78,23 +78,27 @@ func (s *Service) ListOwnedNames(message *pb.ListOwnedNamesRequest, stream grpc.
 	if err := cmp.Or(err, addressErr); err != nil {
 		return err
 	}
-	if site != r.Caller.Site {
-		return errcode.New(errcode.Denied, "only an administrator of site %s lists the names of %s", site, message.User)
-	}
 	if err := r.ConfirmGroups(stream.Context(), raftgroup.Access); err != nil {
 		return err
 	}
-	owned, err := listOwnedNames(r, message.User)
+	owned, err := listOwnedNames(r, message.User, site)
 	for i := 0; i < len(owned) && err == nil; i++ {
 		err = stream.Send(owned[i])
 	}
 	return err
 }
 
-func listOwnedNames(r *view.Request, user string) (owned []*pb.OwnedName, _ error) {
+func listOwnedNames(r *view.Request, user, site string) (owned []*pb.OwnedName, _ error) {
 	state := r.Replica.OpenView(raftgroup.Access)
 	defer state.Close()
-	_, err := membership.GetUser(state, user)
+	registry, err := membership.GetRegistry(state)
+	if err != nil {
+		return nil, err
+	}
+	if !sharing.CanListOwnedNames(registry, r.Caller.Site, site) {
+		return nil, errcode.New(errcode.Denied, "only an administrator of site %s lists the names of %s, unless that site is lost or expelled", site, user)
+	}
+	_, err = membership.GetUser(state, user)
 	if err := cmp.Or(membership.VerifyNotRevoked(state, r.Caller), err); err != nil {
 		return nil, err
 	}
