@@ -16,9 +16,10 @@ and 33 s after its release.
 | Lower the date at the correction, or at a repeated `unprotect` | Clocks that are corrected look the same as clocks that are wrongly set back. In the second case the copy would be due as soon as they are right again |
 | Lower it, and restore it if the clocks return | Two wrong settings in a row still delete early |
 
-**Still open.** The measurement is in memory, so it needs one core that runs for the whole period. Keeping it across
-restarts needs a replicated count of elapsed time. `unprotect --undo` and another `unprotect` give a copy a new date.
+**Restarts.** The measurement was at first only in memory, so it needed one core that ran for the whole period. Each core now saves the ages every
+30 s while such releases exist, and continues them after a start. Its downtime does not count, so the sum is a lower bound, and no replicated count
+is needed. The cost is one small state file, `future-releases`.
 
 **Tests.** `TestReleaseIsDueAfterTheClockIsCorrected`, `TestPrunedSnapshotIsDueAfterTheClockIsCorrected`, and
-`TestFutureReleaseIsDueAlthoughEveryCoreRestarts`, an expected failure. The first replaces an expected failure that
+`TestFutureReleaseIsDueAlthoughEveryCoreRestarts`, which was an expected failure. The first replaces an expected failure that
 required the rejected lowering at a repeated `unprotect`.

@@ -55,13 +55,17 @@ func TestReleaseIsDueAfterTheClockIsCorrected(t *testing.T) {
 	require.Empty(t, firstSeen)
 }
 
-// An expected failure: see journal/bugs/copy-lifetime/release_keeps_date_of_wrong_clock.md.
 func TestFutureReleaseIsDueAlthoughEveryCoreRestarts(t *testing.T) {
-	f, start := newFixture(t), time.Now()
+	const runCount, downtime = 3, 2 * testRetentionPeriod
+	f, now := newFixture(t), time.Now()
 	isDeleted := f.releaseInFuture()
-	for _, elapsed := range []time.Duration{0, testRetentionPeriod} {
-		require.NoError(t, f.expireFutureReleases(f.GetContext(), map[int64]time.Time{}, start.Add(elapsed), testRetentionPeriod))
+	for runIndex := range runCount {
+		firstSeen := f.loadFutureReleases(now)
+		require.NoError(t, f.expireFutureReleases(f.GetContext(), firstSeen, now, testRetentionPeriod))
+		now = now.Add(testRetentionPeriod / runCount)
+		require.NoError(t, f.expireFutureReleases(f.GetContext(), firstSeen, now, testRetentionPeriod))
+		require.Equal(t, runIndex == runCount-1, isDeleted(), "after run %d", runIndex)
+		require.NoError(t, f.saveFutureReleases(firstSeen, now))
+		now = now.Add(downtime)
 	}
-	require.False(t, isDeleted(), "the expected failure is absent; update docs/operations/runbooks.md")
-	t.Skip("expected failure: a restart begins the retention period again")
 }
