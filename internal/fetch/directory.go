@@ -86,6 +86,8 @@ type directoryFetch struct {
 	mayMissRenames, isLastListing bool
 	// unconfirmedPaths is that of the first page.
 	unconfirmedPaths [][]byte
+	// replacedFingerprints has those of all pages.
+	replacedFingerprints []uint64
 	// withdrawalVersion is that of a mirror's project before the listing, or 0.
 	withdrawalVersion uint64
 }
@@ -264,6 +266,7 @@ func indexPage(page *pb.FetchPage) (map[uint64]*pb.Collection, map[uint64]*pb.St
 func (d *directoryFetch) addPage(ctx context.Context, page *pb.FetchPage) error {
 	d.mayMissRenames = d.mayMissRenames || page.GetMayMissRenames()
 	d.unconfirmedPaths = append(d.unconfirmedPaths, page.GetUnconfirmedPaths()...)
+	d.replacedFingerprints = append(d.replacedFingerprints, page.GetReplacedFingerprints()...)
 	entries := d.filter.selectEntries(page.GetEntries())
 	if len(entries) == 0 {
 		return nil
@@ -274,7 +277,7 @@ func (d *directoryFetch) addPage(ctx context.Context, page *pb.FetchPage) error 
 	collections, stripes := indexPage(page)
 	d.next.keyEpochs = d.next.keyEpochs.addPage(page)
 	for _, entry := range entries {
-		if !d.checkSnapshotEntry(entry) {
+		if !d.checkSnapshotEntry(entry) || !d.checkReplacedEntry(entry, collections[entry.GetFile().GetCollectionId()]) {
 			continue
 		}
 		if d.nextWeight >= maxJobWeight || d.nextWeight >= minJobWeight && !d.next.sharesStripe(entry) {

@@ -139,6 +139,7 @@ func (d *directoryFetch) removeUnlisted(ctx context.Context) error {
 		return nil
 	}
 	mirror.KeepSubtrees(d.unconfirmedPaths)
+	mirror.KeepReplacedVersions(d.replacedFingerprints)
 	return d.tree.RemoveUnlisted(func(path []byte) {
 		if d.request.ReportLeftover != nil {
 			d.request.ReportLeftover(path)

@@ -101,8 +101,10 @@ func (e *Engine) PlanMirror(ctx context.Context, request DirectoryRequest, visit
 		return visit(change)
 	}
 	var unconfirmedPaths [][]byte
+	var replacedFingerprints []uint64
 	err := t.listPages(ctx, t.timeout, &pb.ResolveFetchRequest{RequiresScannedIndex: true}, func(page *pb.FetchPage) error {
 		unconfirmedPaths = append(unconfirmedPaths, page.GetUnconfirmedPaths()...)
+		replacedFingerprints = append(replacedFingerprints, page.GetReplacedFingerprints()...)
 		err := openPlan()
 		collections, _ := indexPage(page)
 		for _, entry := range page.GetEntries() {
@@ -119,5 +121,6 @@ func (e *Engine) PlanMirror(ctx context.Context, request DirectoryRequest, visit
 		return err
 	}
 	plan.KeepSubtrees(unconfirmedPaths)
+	plan.KeepReplacedVersions(replacedFingerprints)
 	return plan.ScanRemovals(ctx, t.query.GetPath(), hasFailedEntry, planDeletion)
 }

@@ -31,13 +31,19 @@ directories have the setgid bit. The agent's `inspection` decides, so an earlier
 **A replaced version** is decided in the index shard, by the last hash of each path with an archive. A flag in the archive record was the
 alternative, but it would commit in another group than the replacement, so a crash between the two would reveal the version. The hash also lets an
 owner put the version back without a new command. The core names those paths from its own replica of `durability`, without a read barrier, at
-both the replacement and its deletion. The price: a file that is overwritten and then deleted, as by `shred -u`, can leave the listing, and is then read with
-`--snapshot 0`. A change of type only hides, since no version takes the place of a directory's files.
+both the replacement and its deletion. A change of type only hides, since no version takes the place of a directory's files.
 
 No rule keeps a shredded file listed and a redacted one hidden. `truncate` and a redaction by truncation are the same system call, and
 `shred` and an encryption in place write the same kind of bytes. A time limit fails too, since a redacted file may be deleted at once, and so does
 counting only the versions that a command has indexed, since readers get those of background scans. A disclosure cannot be undone, whereas a
-hidden version is held. So it stays hidden, `archive` says so, and `ls --versions` marks it.
+hidden version is held. At first it therefore stayed hidden from everyone.
+
+That argument holds only for one view of the tree. Whoever reads snapshots may read the version in both cases, so they now list it. Projects and
+new snapshots do not, since a project's readers would get it. The owner's restore could write it, with a warning, but the restored directory is
+published next, which would undo a redaction for good. It fails for that file instead, unless the file is named.
+
+Another reader's mirror already has the bytes, so keeping them discloses nothing. It must learn which files to keep. Their paths would tell a later reader
+the names of deleted files, and their hashes would confirm a guess of what was redacted. The core sends 64 bits of a hash of path and mtime.
 
 **The targets of links are held, but not listed.** Their records have the snapshot ID 0, which no cursor returns, so releases, undo and backups
 need no second kind of hold. Listing them shared what the owner had not named. Holding nothing would lose the content of git-annex links.

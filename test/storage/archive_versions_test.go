@@ -38,7 +38,8 @@ func TestRepublishDoesNotShowAReplacedArchivedVersion(t *testing.T) {
 		f.runAsOwner("unpublish", "lab")
 		f.removeOriginals("runs")
 		f.publishRoot()
-		require.Equal(t, []string{"runs/2025/a.raw", "runs/2025/deep/b.raw"}, f.listPaths("ls", "-r", "lab:runs"))
+		f.runAsOwner("grant", "lab", sim.GetUser(readerSite))
+		require.Equal(t, "runs/2025/a.raw\nruns/2025/deep/b.raw\n", string(f.RunAsUser(t, readerSite, "ls", "-r", "lab:runs").Stdout))
 	})
 }
 

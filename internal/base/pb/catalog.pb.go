@@ -224,6 +224,8 @@ type Entry struct {
 	IsArchived bool `protobuf:"varint,300,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"`
 	// The index lacks the version, and the collection has it only through its archive.
 	IsArchiveOnly bool `protobuf:"varint,301,opt,name=is_archive_only,json=isArchiveOnly,proto3" json:"is_archive_only,omitempty"`
+	// With is_archive_only: the original was overwritten before its deletion, so only the readers of snapshots get this entry.
+	IsReplaced bool `protobuf:"varint,302,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
 	// The version was read once, without a lease, from a file that kept changing. In a snapshot it also has a failure, so that
 	// a reader that ignores this field refuses it.
 	IsUnstable bool `protobuf:"varint,320,opt,name=is_unstable,json=isUnstable,proto3" json:"is_unstable,omitempty"`
@@ -427,6 +429,13 @@ func (x *Entry) GetIsArchived() bool {
 func (x *Entry) GetIsArchiveOnly() bool {
 	if x != nil {
 		return x.IsArchiveOnly
+	}
+	return false
+}
+
+func (x *Entry) GetIsReplaced() bool {
+	if x != nil {
+		return x.IsReplaced
 	}
 	return false
 }
@@ -1621,8 +1630,11 @@ type FetchPage struct {
 	MayMissRenames bool `protobuf:"varint,520,opt,name=may_miss_renames,json=mayMissRenames,proto3" json:"may_miss_renames,omitempty"`
 	// In the first page: files and subtrees that the origin may have, also under another name, although the listing lacks them.
 	UnconfirmedPaths [][]byte `protobuf:"bytes,521,rep,name=unconfirmed_paths,json=unconfirmedPaths,proto3" json:"unconfirmed_paths,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For a mirror whose user does not read snapshots: content.GetVersionFingerprint of the entries with is_replaced that the
+	// listing omits. Such a page may have no entry.
+	ReplacedFingerprints []uint64 `protobuf:"fixed64,522,rep,packed,name=replaced_fingerprints,json=replacedFingerprints,proto3" json:"replaced_fingerprints,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *FetchPage) Reset() {
@@ -1707,6 +1719,13 @@ func (x *FetchPage) GetMayMissRenames() bool {
 func (x *FetchPage) GetUnconfirmedPaths() [][]byte {
 	if x != nil {
 		return x.UnconfirmedPaths
+	}
+	return nil
+}
+
+func (x *FetchPage) GetReplacedFingerprints() []uint64 {
+	if x != nil {
+		return x.ReplacedFingerprints
 	}
 	return nil
 }
@@ -2600,7 +2619,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x19fedstore/v1/catalog.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/keys.proto\x1a\x16fedstore/v1/link.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x1afedstore/v1/scanning.proto\x1a\x19fedstore/v1/sharing.proto\"m\n" +
 	"\vConsistency\x12\"\n" +
 	"\flinearizable\x18\x01 \x01(\bR\flinearizable\x12:\n" +
-	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\xe8\a\n" +
+	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\x8a\b\n" +
 	"\x05Entry\x12,\n" +
 	"\x06change\x18\xe0\x03 \x01(\x0e2\x13.fedstore.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12,\n" +
@@ -2634,6 +2653,8 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\vis_archived\x18\xac\x02 \x01(\bR\n" +
 	"isArchived\x12'\n" +
 	"\x0fis_archive_only\x18\xad\x02 \x01(\bR\risArchiveOnly\x12 \n" +
+	"\vis_replaced\x18\xae\x02 \x01(\bR\n" +
+	"isReplaced\x12 \n" +
 	"\vis_unstable\x18\xc0\x02 \x01(\bR\n" +
 	"isUnstable\x123\n" +
 	"\x15version_delay_seconds\x18\xce\x04 \x01(\x03R\x13versionDelaySeconds\"\xaa\x01\n" +
@@ -2744,7 +2765,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x0fchecks_unstable\x18\xc0\x02 \x01(\bR\x0echecksUnstable\x125\n" +
 	"\x16requires_scanned_index\x18\x88\x04 \x01(\bR\x14requiresScannedIndex\x12/\n" +
 	"\x13includes_copy_state\x18\xb0\x04 \x01(\bR\x11includesCopyStateB\x0e\n" +
-	"\f_snapshot_id\"\xa8\x03\n" +
+	"\f_snapshot_id\"\xde\x03\n" +
 	"\tFetchPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.fedstore.v1.EntryR\aentries\x129\n" +
 	"\vcollections\x18\x02 \x03(\v2\x17.fedstore.v1.CollectionR\vcollections\x12-\n" +
@@ -2753,7 +2774,8 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x10other_key_epochs\x18\x05 \x03(\v2\x15.fedstore.v1.KeyEpochR\x0eotherKeyEpochs\x125\n" +
 	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\x12)\n" +
 	"\x10may_miss_renames\x18\x88\x04 \x01(\bR\x0emayMissRenames\x12,\n" +
-	"\x11unconfirmed_paths\x18\x89\x04 \x03(\fR\x10unconfirmedPaths\"\xab\x02\n" +
+	"\x11unconfirmed_paths\x18\x89\x04 \x03(\fR\x10unconfirmedPaths\x124\n" +
+	"\x15replaced_fingerprints\x18\x8a\x04 \x03(\x06R\x14replacedFingerprints\"\xab\x02\n" +
 	"\rTotalsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12:\n" +

@@ -95,7 +95,7 @@ func formatArchiveResult(result client.ArchiveResult, options client.ArchiveOpti
 		text = "Archived " + text + "; their originals may be deleted"
 	}
 	if isComplete {
-		text += " (one that is overwritten first, as by shred, counts as replaced and leaves the listing)"
+		text += " (one that is overwritten first, as by shred, stays listed only for the readers of snapshots)"
 	}
 	if result.ExcludedCount > 0 {
 		text += ". Not archived: " + formatCount(result.ExcludedCount, "excluded path")

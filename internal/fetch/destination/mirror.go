@@ -28,6 +28,8 @@ const mirrorDirectoryName = names.MirrorDirectoryName
 type Mirror struct {
 	// isKept has the paths of KeepSubtrees.
 	isKept map[string]bool
+	// replacedFingerprints is that of KeepReplacedVersions, in ascending order.
+	replacedFingerprints []uint64
 
 	state *mirrorstate.State
 	// top is nil if a read-only Mirror has no output directory.

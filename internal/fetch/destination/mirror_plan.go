@@ -161,7 +161,7 @@ func (p MirrorPlan) HasContent(ctx context.Context, version *pb.FileVersion) (ha
 // results of FindObstruction. After a failure, those are only the entries of directories that files replace.
 func (p MirrorPlan) ScanRemovals(ctx context.Context, listedPath []byte, hasFailure bool, visit func(path []byte) error) error {
 	return p.state.ScanUnlisted(func(record *pb.MirrorRecord) error {
-		isRemoved := !hasFailure && names.IsWithin(record.Path, listedPath) && !p.isInKeptSubtree(record.Path)
+		isRemoved := !hasFailure && names.IsWithin(record.Path, listedPath) && !p.isInKeptSubtree(record.Path) && !p.isReplacedVersion(record)
 		for ancestor := range names.WalkAncestors(record.Path) {
 			isRemoved = isRemoved || p.replacedDirectories[string(ancestor)]
 		}

@@ -10,12 +10,15 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/format/content"
 )
 
 // removalBatchSize bounds the paths of files that are sorted at a time.
 const removalBatchSize = 1 << 16
 
 var errUnconfirmedAbsence = errors.New("kept until a scan confirms that the source no longer has it")
+
+var errReplacedVersion = errors.New("kept: it is archived, but not shared, because its original was overwritten before its deletion")
 
 // GetDeletedCount returns the number of files and symbolic links that m has removed.
 func (m *Mirror) GetDeletedCount() uint64 { return m.deletedCount.Load() }
@@ -70,6 +73,20 @@ func (m *Mirror) KeepSubtrees(paths [][]byte) {
 	}
 }
 
+// KeepReplacedVersions excludes the versions with fingerprints, which it sorts, from RemoveUnlisted and ScanRemovals.
+func (m *Mirror) KeepReplacedVersions(fingerprints []uint64) {
+	slices.Sort(fingerprints)
+	m.replacedFingerprints = fingerprints
+}
+
+func (m *Mirror) isReplacedVersion(record *pb.MirrorRecord) bool {
+	if len(m.replacedFingerprints) == 0 || record.Version == nil || IsDirectory(record.Version) {
+		return false
+	}
+	_, isFound := slices.BinarySearch(m.replacedFingerprints, content.GetVersionFingerprint(record.Path, record.Version.MtimeNs))
+	return isFound
+}
+
 func (m *Mirror) isInKeptSubtree(entryPath []byte) bool {
 	for ancestor := range names.WalkAncestors(entryPath) {
 		if m.isKept[string(ancestor)] {
@@ -85,6 +102,7 @@ func (t *Tree) RemoveUnlisted(reportKept func(path []byte)) error {
 	r := &unlistedRemover{Tree: t, spellings: spellingChecker{top: t.top}}
 	defer r.leaveParent()
 	var files, directories []string
+	hasKeptEntry := map[string]bool{}
 	removePaths := func(paths []string) error {
 		slices.Sort(paths) // That visits each directory once, and after its entries.
 		for _, entryPath := range slices.Backward(paths) {
@@ -101,6 +119,13 @@ func (t *Tree) RemoveUnlisted(reportKept func(path []byte)) error {
 			if t.treeOptions.ReportWarning != nil && !IsDirectory(record.Version) {
 				t.treeOptions.ReportWarning(record.Path, errUnconfirmedAbsence)
 			}
+		case t.Mirror.isReplacedVersion(record):
+			for ancestor := range names.WalkAncestors(record.Path) {
+				hasKeptEntry[string(ancestor)] = true
+			}
+			if t.treeOptions.ReportWarning != nil {
+				t.treeOptions.ReportWarning(record.Path, errReplacedVersion)
+			}
 		case IsDirectory(record.Version):
 			directories = append(directories, string(record.Path))
 		default:
@@ -116,6 +141,7 @@ func (t *Tree) RemoveUnlisted(reportKept func(path []byte)) error {
 	if len(t.treeOptions.Path) == 0 && len(t.Mirror.isKept) == 0 {
 		t.Mirror.removesAttributeMarker.Store(true) // Every file has been compared.
 	}
+	directories = slices.DeleteFunc(directories, func(directory string) bool { return hasKeptEntry[directory] })
 	return removePaths(append(files, directories...))
 }
 

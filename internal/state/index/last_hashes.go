@@ -75,6 +75,9 @@ func NewLastHashCursor(reader kv.Reader, collectionID uint64) (*LastHashCursor, 
 	return &LastHashCursor{keys}, nil
 }
 
+// Seek implements names.PathCursor.
+func (c *LastHashCursor) Seek(target []byte) ([]byte, bool) { return c.seekKey(target) }
+
 // FindHash returns the last hash of path, or nil if the shard has stored none. It is valid until the cursor moves.
 func (c *LastHashCursor) FindHash(path []byte) ([]byte, error) {
 	if actual, found := c.seekKey(path); !found || !bytes.Equal(actual, path) {

@@ -56,6 +56,50 @@ func NewCursor(shard, durability kv.Reader, collection *pb.Collection) (_ *Curso
 	return c, nil
 }
 
+// IncludeReplaced adds each archived version whose replacement has been deleted. It precedes the first seek, and is only for the
+// readers of snapshots: the replacement may have been a redaction.
+func (c *Cursor) IncludeReplaced() {
+	if c.resolver != nil {
+		c.resolver.includesReplaced = true
+	}
+}
+
+// IsReplaced reports whether IncludeReplaced has added the entry that Seek found.
+func (c *Cursor) IsReplaced() (bool, error) {
+	if c.isInIndex || c.file == nil {
+		return false, nil
+	}
+	return c.resolver.isReplaced(c.file)
+}
+
+// ScanReplaced visits the entries that IncludeReplaced adds within scope, from start up to end. A nil end is unbounded.
+func (c *Cursor) ScanReplaced(scope, start, end []byte, visit func(*pb.FileVersion)) error {
+	if c.records == nil {
+		return nil
+	}
+	c.IncludeReplaced()
+	// The index can hide a version only at a path with a last hash.
+	for path := range names.WalkSubtree(c.resolver.lastHashes, scope, start) {
+		if end != nil && bytes.Compare(path, end) >= 0 {
+			break
+		}
+		file, err := c.resolver.findArchivedLeaf(bytes.Clone(path))
+		isReplaced := false
+		if file != nil && err == nil {
+			isReplaced, err = c.resolver.isReplaced(file)
+		}
+		if isReplaced && err == nil {
+			if file, err = c.resolver.findVisibleLeaf(file.Path); file != nil {
+				visit(file)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Close returns the error, if any, that ended the iteration.
 func (c *Cursor) Close() error {
 	err := errors.Join(c.err, c.entries.Close())

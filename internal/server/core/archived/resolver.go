@@ -19,6 +19,8 @@ type resolver struct {
 	lastHashes   *index.LastHashCursor
 	records      *contentstate.ArchiveCursor
 	exclusions   []names.Exclusion
+	// includesReplaced is set by Cursor.IncludeReplaced.
+	includesReplaced bool
 	// openDirectory is the last result of isDirectoryOpen that was true. So are its ancestors.
 	openDirectory []byte
 	// closedPrefix is the child prefix of the last directory that isDirectoryOpen found closed, or nil.
@@ -87,7 +89,7 @@ func (r *resolver) isExcluded(path []byte, isDirectory bool) bool {
 
 // findArchivedLeaf returns the archived version that stands for path, or nil. It has none while a later directory is
 // archived there. A file or link stands for its path only if the index has had no other version after it, so a replaced
-// version becomes current again only if its owner puts it back.
+// version becomes current again only if its owner puts it back. With includesReplaced, it stands for a path that nothing else uses.
 func (r *resolver) findArchivedLeaf(path []byte) (*pb.FileVersion, error) {
 	leaf, parent, err := r.records.FindRecords(path)
 	if err != nil || leaf == nil {
@@ -106,10 +108,25 @@ func (r *resolver) findArchivedLeaf(path []byte) (*pb.FileVersion, error) {
 	if err != nil || lastHash == nil || bytes.Equal(lastHash, file.Hash) {
 		return file, err
 	}
-	if leaf, err = r.records.FindVersionRecord(path, lastHash); leaf == nil || err != nil {
+	switch leaf, err = r.records.FindVersionRecord(path, lastHash); {
+	case err != nil || leaf == nil && !r.includesReplaced:
+		return nil, err
+	case leaf != nil:
+		return r.decodeVersion(path, leaf.GetPackedVersion())
+	}
+	if isDirectory, err := r.records.HasLeafBeneath(path); isDirectory || err != nil {
 		return nil, err
 	}
-	return r.decodeVersion(path, leaf.GetPackedVersion())
+	return file, nil
+}
+
+// isReplaced reports whether file, a result of findArchivedLeaf, is one only because of includesReplaced.
+func (r *resolver) isReplaced(file *pb.FileVersion) (bool, error) {
+	if !r.includesReplaced || file.Type.IsDirectory() {
+		return false, nil
+	}
+	lastHash, err := r.lastHashes.FindHash(file.Path)
+	return lastHash != nil && !bytes.Equal(lastHash, file.Hash), err
 }
 
 // isDirectoryOpen reports whether the tree can have entries in directory: neither it nor an ancestor is excluded,

@@ -55,6 +55,12 @@ func sendFetchPages(ctx context.Context, r *view.Request, message *pb.ResolveFet
 		if err := loadBlobs(r.Replica.GetReader(raftgroup.Durability), result.Entries); err != nil {
 			return err
 		}
+		// They precede the entries, after which a client resumes.
+		for fingerprints := range slices.Chunk(result.replacedFingerprints, maxPageFingerprintCount) {
+			if err := send(&pb.FetchPage{Version: listQuery.Version, ReplacedFingerprints: fingerprints}); err != nil {
+				return err
+			}
+		}
 		for entries := range splitByManifests(result.Entries) {
 			fetchPage, err := buildFetchPage(r.Core, resolved, entries)
 			if err != nil {

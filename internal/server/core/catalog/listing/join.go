@@ -75,7 +75,9 @@ type joinCursor struct {
 	versionTimes *index.VersionTimeCursor
 	// isArchiveOnly is set if the collection has the path that Seek found only through its archive.
 	isArchiveOnly bool
-	copies        copyCursor
+	// isReplaced is pb.Entry.is_replaced of that path.
+	isReplaced bool
+	copies     copyCursor
 	// snapshot is nil unless the query selects one.
 	snapshot   *SnapshotCursor
 	references *contentstate.ReferenceReader
@@ -130,6 +132,9 @@ func openJoin(core *view.Core, resolved *view.Resolution, collection *pb.Collect
 			archive = nil // An agent compares the listing with its stat cache.
 		}
 		join.entries, err = archived.NewCursor(core.GetShardReader(collection), archive, collection)
+		if err == nil && query.includesReplaced(resolved) {
+			join.entries.IncludeReplaced()
+		}
 	}
 	if err != nil {
 		return nil, errors.Join(err, join.Close())
@@ -173,6 +178,9 @@ func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err erro
 			return nil, err
 		}
 		j.isArchiveOnly = j.entries.IsArchiveOnly()
+		if j.isReplaced, err = j.entries.IsReplaced(); err != nil {
+			return nil, err
+		}
 		if currentHash != nil && j.entries.IsParent() && (j.items != nil || !j.query.IncludeParents) {
 			currentHash = nil
 		}
@@ -249,7 +257,8 @@ func (j *joinCursor) appendEntry(entries []*pb.Entry, file *pb.FileVersion, curr
 	entry := newEntry(file, currentHash, durableCopy, j.query.includeExtents)
 	entries = append(entries, entry)
 	if entry.IsArchiveOnly = j.isArchiveOnly && !entry.Superseded; entry.IsArchiveOnly {
-		entry.Superseded = j.query.includeExtents || j.query.isForProtect // The origin cannot serve it.
+		entry.IsReplaced = j.isReplaced
+		entry.Superseded = j.isReplaced || j.query.includeExtents || j.query.isForProtect // The origin cannot serve it.
 	}
 	if durableCopy == nil {
 		return entries, nil

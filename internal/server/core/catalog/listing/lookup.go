@@ -162,7 +162,7 @@ func findEntry(core *view.Core, resolved *view.Resolution, path []byte) (*pb.Ent
 			return entry, err
 		}
 	}
-	first, err := ReadPage(core, resolved, &Query{Path: path, Recursive: true, MaxPathCount: 1})
+	first, err := ReadPage(core, resolved, &Query{Path: path, Recursive: true, MaxPathCount: 1, isForReader: true})
 	switch {
 	case err != nil || len(first.Entries) == 0:
 		return nil, err

@@ -60,6 +60,8 @@ type Query struct {
 	skipFileCount uint64
 	// requiresScannedIndex is that of pb.ListRequest.
 	requiresScannedIndex bool
+	// isForReader is set if the entries go to the caller, and not into a project.
+	isForReader bool
 	// MaxPathCount is maxPagePathCount if it is 0.
 	MaxPathCount int
 	// Version is that of the earlier pages, and nil before the first.
@@ -77,6 +79,8 @@ type Page struct {
 	pathCount, omittedCount, estimatedBytes int
 	// mayMissRenames is that of pb.FetchPage.
 	mayMissRenames bool
+	// replacedFingerprints is that of pb.FetchPage, for the paths up to ResumeAfter.
+	replacedFingerprints []uint64
 }
 
 func newDirectoryEntry(path []byte) *pb.Entry {
@@ -292,6 +296,7 @@ func ScanPages(ctx context.Context, r *view.Request, name string, consistency *p
 		return errcode.New(errcode.Invalid, "start_after %.80q is not a path", query.StartAfter)
 	}
 	isMatched := len(query.StartAfter) > 0
+	query.isForReader = query.baselineID == nil
 	for {
 		resolved, confirmedTime, err := PrepareRead(ctx, r, name, query.Path, consistency)
 		if err != nil {
@@ -303,7 +308,7 @@ func ScanPages(ctx context.Context, r *view.Request, name string, consistency *p
 		}
 		isMatched = isMatched || result.hasMatch() || result.omittedCount > 0 || query.baselineID != nil
 		if len(result.Entries) > 0 && (isMatched || result.IsFull) || result.omittedCount > 0 || query.baselineID != nil ||
-			isMatched && result.mayMissRenames {
+			isMatched && (result.mayMissRenames || len(result.replacedFingerprints) > 0) {
 			if err := visit(resolved, confirmedTime, result); err != nil {
 				return err
 			}

@@ -70,7 +70,7 @@ func statDirectory(core *view.Core, resolved *view.Resolution, path []byte) (*pb
 	if resolved.Project != nil && len(path) == 0 {
 		return newDirectoryEntry(nil), nil
 	}
-	join, err := openJoin(core, resolved, resolved.SelectCollections(path)[0], &Query{Path: path})
+	join, err := openJoin(core, resolved, resolved.SelectCollections(path)[0], &Query{Path: path, isForReader: true})
 	if err != nil {
 		return nil, err
 	}

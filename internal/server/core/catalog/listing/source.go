@@ -162,6 +162,9 @@ func readCheckedPage(r *view.Request, resolved *view.Resolution, query *Query) (
 	if err != nil {
 		return nil, err
 	}
+	if result.replacedFingerprints, err = query.listReplacedFingerprints(r.Core, resolved, result); err != nil {
+		return nil, err
+	}
 	if result.mayMissRenames, err = query.mayMissRenames(r.Core, resolved); err != nil {
 		return nil, err
 	}

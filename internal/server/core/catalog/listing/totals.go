@@ -126,12 +126,18 @@ func (c *totalCounter) newSource(collection *pb.Collection) *totals.Source {
 			return NewSnapshotCursor(durability, collection, c.query)
 		}
 	default:
-		source.Key, source.IsCurrentTree = fmt.Sprintf("current %t %q %q", collection.Unpublished, collection.Root, collection.Excludes), true
+		includesReplaced := c.resolved.ReadsSnapshots()
+		source.Key = fmt.Sprintf("current %t %t %q %q", includesReplaced, collection.Unpublished, collection.Root, collection.Excludes)
+		source.IsCurrentTree = true
 		source.OpenVersions = func(shard, durability kv.Reader) (totals.VersionCursor, error) {
 			if collection.Unpublished {
 				shard = kv.NewMemory() // The index may not have been cleared yet.
 			}
-			return archived.NewCursor(shard, durability, collection)
+			cursor, err := archived.NewCursor(shard, durability, collection)
+			if err == nil && includesReplaced {
+				cursor.IncludeReplaced()
+			}
+			return cursor, err
 		}
 	}
 	return source
