@@ -17,5 +17,11 @@ of a scan overlap.
 **Not chosen.** Marking every open file unstable would fail each protect beside an idle log or database. So a writer that pauses for
 longer is taken to have finished.
 
+**Why no rule covers every pause.** Take a database that writes one page and idles with its file open, and a program that writes the same page, pauses, and
+then writes a second. Until the pause ends, both have made the same system calls. A protect that ends in bounded time therefore gives both the same result:
+it fails for every idle open file, or it accepts some pause. A longer period only moves that bound, and delays each protect beside an open file. What is saved
+is a state that the file had for 5 s, as after a crash, and the next protect saves the complete one. `archive`, which permits a deletion, takes the other side and
+fails for any open writer. `TestFileWhoseWriterPausesBeyondTheQuietPeriodIsUnstable` is the expected failure.
+
 **Tests.** `TestProtectWaitsForAWriterThatPauses`, `TestFileThatAnOpenWriterKeepsChangingIsUnstable`. Script:
 `half_rewritten_file_is_saved_as_stable.py`.

@@ -14,7 +14,7 @@ back together, so their periods overlap. The agent remembers that time for 4,096
 **Cost.** The first protect that meets a version of an idle open file waits 5 s, however old the file is, and so does the first after a
 restart of the agent.
 
-**Not covered.** A mapping on tmpfs, which has no writeback, and one of a file for which the agent gets no lease.
+**Not covered.** A mapping on tmpfs, which has no writeback ([fixed later](mapped_file_on_tmpfs_is_saved_half_written.md)), and one of a file for which the agent gets no lease.
 
 **Tests.** `TestMappedFileWithAnOldCtimeIsNotQuiet`, `TestIdleOpenFilesShareOneQuietPeriod`. Script:
 `mapped_file_is_saved_half_written_as_stable.py`.

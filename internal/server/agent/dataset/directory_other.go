@@ -50,4 +50,5 @@ func (Mount) IsLocal() bool                           { return false }
 
 func (*Directory) AcquireLease(File) (func() bool, bool) { return nil, false }
 func (*Directory) WriteBack(File) error                  { return errUnsupported }
+func (*Directory) LacksWriteback() bool                  { return false }
 func (*Directory) LeaseMissesMappings() bool             { return false }

@@ -21,6 +21,8 @@ type fileSystemTraits struct {
 	// isLocal is set if this kernel sees every open file, so that a lease tells whether there is a writer.
 	isLocal   bool
 	isOverlay bool
+	// isInMemory is set if pages are never written back.
+	isInMemory bool
 	// syncsOnSeek is set if SEEK_DATA in a dirty file waits for the whole file system to be written.
 	syncsOnSeek bool
 }
@@ -44,8 +46,10 @@ func getTypeTraits(magic uint32) fileSystemTraits {
 	case unix.NFS_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, lustreMagic, gpfsMagic, beegfsMagic:
 		return fileSystemTraits{ctimeSupport: CtimeReliable, hasPersistentInodes: true}
 	case unix.TMPFS_MAGIC:
-		return fileSystemTraits{ctimeSupport: CtimeUnreliable, hasPersistentInodes: true, isLocal: true}
-	case unix.RAMFS_MAGIC, unix.HUGETLBFS_MAGIC, unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC:
+		return fileSystemTraits{ctimeSupport: CtimeUnreliable, hasPersistentInodes: true, isLocal: true, isInMemory: true}
+	case unix.RAMFS_MAGIC, unix.HUGETLBFS_MAGIC:
+		return fileSystemTraits{ctimeSupport: CtimeUnreliable, isLocal: true, isInMemory: true}
+	case unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC:
 		return fileSystemTraits{ctimeSupport: CtimeUnreliable, isLocal: true}
 	}
 	return fileSystemTraits{}
@@ -96,6 +100,9 @@ func (d *Directory) WriteBack(f File) error {
 	const flags = unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE | unix.SYNC_FILE_RANGE_WAIT_AFTER
 	return unix.SyncFileRange(int(f), 0, 0, flags)
 }
+
+// LacksWriteback reports whether WriteBack has no effect in d, so that writes through a mapping keep the ctime.
+func (d *Directory) LacksWriteback() bool { return d.getTraits().isInMemory }
 
 // LeaseMissesMappings reports whether a file in d gets a lease although it is mapped for writing. A mapping holds only the
 // upper file of an overlay.

@@ -31,8 +31,8 @@ type examiner struct {
 
 	// pending holds the paths that must be read.
 	pending []pendingPath
-	// writeBackChunk is set by readChunk. It calls writeBackOpenFiles once.
-	writeBackChunk func()
+	// unwrittenChunk is set by readChunk, until writeBackOpenFiles has been called for it.
+	unwrittenChunk []pendingPath
 	// deferred holds the paths that are read after all others.
 	deferred []string
 	// changes go to the index; refreshes only to the cache.

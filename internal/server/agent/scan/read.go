@@ -3,7 +3,6 @@ package scan
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/bufferpool"
@@ -75,7 +74,7 @@ func (s *scanner) readChunk(
 	defer s.readerSlots.Release(1)
 	e := examiner{scanner: s}
 	defer e.closeDirectory()
-	e.writeBackChunk = sync.OnceFunc(func() { s.writeBackOpenFiles(chunk) })
+	e.unwrittenChunk = chunk
 	for _, pending := range chunk {
 		pending.observedTime = observed
 		if err := e.readPath(ctx, pending, attempt); err != nil {
@@ -189,8 +188,9 @@ func (e *examiner) readRecord(ctx context.Context, pending pendingPath, attempt 
 		record.Hash, err = pending.record.Hash, inspectFirstBlock(file)
 	} else {
 		record.IsTrusted = e.directory.WaitForWrites(descriptor, record.CtimeNanos) && e.writeBackIfOld(descriptor, record.Stat)
+		var period quietPeriod
 		if e.Captures != nil && e.Mode == ModeIndex && !record.IsTrusted {
-			state, err := e.waitForWriter(ctx, pending, descriptor, call)
+			state, err := e.waitForWriter(ctx, pending, descriptor, call, &period)
 			var captured *statcache.Record
 			if err == nil && state == writerClosed {
 				captured, err = e.captureFile(ctx, pending.path, descriptor, e.getHashOptions(ctx, pending.path, call))
@@ -201,6 +201,9 @@ func (e *examiner) readRecord(ctx context.Context, pending pendingPath, attempt 
 			file.allowsGrowth = allowsGrowth || state == writerOpen
 		}
 		record.Hash, err = file.hashContent(ctx, e.getHashOptions(ctx, pending.path, call))
+		if err == nil && period.hash != nil && file.stat == pending.stat && *period.hash != record.Hash {
+			err = errUnstable
+		}
 	}
 	record.Stat = file.stat
 	record.AddAttributes(attributes)

@@ -9,6 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 )
 
@@ -33,6 +34,13 @@ const (
 	writerOpen
 )
 
+// quietPeriod is the time since which an open file is known to be unchanged, if its stat and hash still are.
+type quietPeriod struct {
+	startTime time.Time
+	// hash is nil unless a write through a mapping can keep the stat.
+	hash *content.Hash
+}
+
 // maxWritebackTimeCount bounds writebackTimes to about 1 MiB.
 const maxWritebackTimeCount = 4096
 
@@ -40,31 +48,39 @@ const maxWritebackTimeCount = 4096
 // a file that stays unchanged.
 var writebackTimes = struct {
 	sync.Mutex
-	byStat *cache.Cache[dataset.Stat, time.Time]
-}{byStat: cache.New[dataset.Stat, time.Time](maxWritebackTimeCount)}
+	byStat *cache.Cache[dataset.Stat, quietPeriod]
+}{byStat: cache.New[dataset.Stat, quietPeriod](maxWritebackTimeCount)}
 
 // beginQuietPeriod returns the time since which every write to descriptor, a file of the entered directory, has changed stat. The
-// ctime is no such time, because a write through a mapping to a dirty page keeps it.
-func (e *examiner) beginQuietPeriod(descriptor dataset.File, stat dataset.Stat) (time.Time, error) {
+// ctime is no such time, because a write through a mapping to a dirty page keeps it. Without writeback, pages stay dirty, so only the
+// hash shows such a write.
+func (e *examiner) beginQuietPeriod(ctx context.Context, descriptor dataset.File, stat dataset.Stat, call *watchdog.FileCall, path string) (quietPeriod, error) {
+	var hash *content.Hash
+	if e.directory.LacksWriteback() {
+		options := content.HashOptions{ReportProgress: func(byteCount int) { e.reportRead(ctx, path, call, byteCount) }}
+		// A file that cannot be read to its length has changed, which its stat shows.
+		sum, _ := content.HashFile(ctx, descriptor, stat.Size, options)
+		hash = &sum
+	}
 	writebackTimes.Lock()
-	startTime, isKnown := writebackTimes.byStat.Get(stat)
+	period, isKnown := writebackTimes.byStat.Get(stat)
 	writebackTimes.Unlock()
-	if isKnown {
-		return startTime, nil
+	if isKnown && (hash == nil || period.hash != nil && *hash == *period.hash) {
+		return period, nil
 	}
 	if err := e.directory.WriteBack(descriptor); err != nil {
-		return startTime, err
+		return period, err
 	}
-	startTime = time.Now()
+	period = quietPeriod{startTime: time.Now(), hash: hash}
 	writebackTimes.Lock()
 	defer writebackTimes.Unlock()
-	writebackTimes.byStat.Set(stat, startTime)
-	return startTime, nil
+	writebackTimes.byStat.Set(stat, period)
+	return period, nil
 }
 
 // writeBackOpenFiles begins the quiet periods of the open files of chunk, so that they overlap. The read of each file reports
 // any error.
-func (s *scanner) writeBackOpenFiles(chunk []pendingPath) {
+func (s *scanner) writeBackOpenFiles(ctx context.Context, chunk []pendingPath, call *watchdog.FileCall) {
 	e := examiner{scanner: s}
 	defer e.closeDirectory()
 	for _, pending := range chunk {
@@ -79,22 +95,21 @@ func (s *scanner) writeBackOpenFiles(chunk []pendingPath) {
 		if release, isBusy := e.directory.AcquireLease(descriptor); release != nil {
 			release()
 		} else if current, err := descriptor.GetStat(); isBusy && err == nil && current == pending.stat {
-			_, _ = e.beginQuietPeriod(descriptor, pending.stat)
+			_, _ = e.beginQuietPeriod(ctx, descriptor, pending.stat, call, pending.path)
 		}
 		descriptor.Close()
 	}
 }
 
 // waitForWriter returns once descriptor, the file of pending in the entered directory, is not open for writing, once its quiet
-// period has passed, or after leaseTimeout if it has changed. The caller then compares its stat.
+// period has passed, or after leaseTimeout if it has changed. The caller then compares its stat, and its hash with that of period.
 func (e *examiner) waitForWriter(
-	ctx context.Context, pending pendingPath, descriptor dataset.File, call *watchdog.FileCall,
+	ctx context.Context, pending pendingPath, descriptor dataset.File, call *watchdog.FileCall, period *quietPeriod,
 ) (state writerState, _ error) {
 	changeTime := time.Unix(0, pending.stat.CtimeNanos)
 	if changeTime.After(pending.observedTime) {
 		changeTime = pending.observedTime
 	}
-	var quietStartTime time.Time
 	for range timing.Repeat(ctx, leasePollInterval, timing.FixedDelay, timing.Immediately) {
 		release, isBusy := e.directory.AcquireLease(descriptor)
 		switch {
@@ -106,15 +121,18 @@ func (e *examiner) waitForWriter(
 		case state == writerAbsent:
 			state = writerOpen
 			var err error
-			if quietStartTime, err = e.beginQuietPeriod(descriptor, pending.stat); err != nil {
+			if *period, err = e.beginQuietPeriod(ctx, descriptor, pending.stat, call, pending.path); err != nil {
 				return state, err
 			}
 		}
 		e.reportRead(ctx, pending.path, call, 0)
-		if time.Since(quietStartTime) >= openQuietPeriod {
+		if time.Since(period.startTime) >= openQuietPeriod {
 			return state, nil
 		}
-		e.writeBackChunk()
+		if chunk := e.unwrittenChunk; chunk != nil {
+			e.unwrittenChunk = nil
+			e.writeBackOpenFiles(ctx, chunk, call)
+		}
 		if time.Since(changeTime) >= leaseTimeout {
 			if current, err := descriptor.GetFreshStat(); err != nil || current != pending.stat {
 				return state, err
