@@ -80,6 +80,7 @@ type directoryFetch struct {
 	// originals is used only by the goroutine that reads the listing.
 	originals    originalTable
 	hasBaseEntry bool
+	roots        publishedRoots
 	// hasFailedTransfer is set once an entry has failed for another cause than the reader's edit of a mirrored file.
 	hasFailedTransfer atomic.Bool
 	// mayMissRenames is set once a page has had that field. isLastListing is set if no recheck can follow.
@@ -222,7 +223,7 @@ func (d *directoryFetch) openTree(ctx context.Context) error {
 	if err == nil && d.tree == nil {
 		options := destination.TreeOptions{
 			Path: d.query.GetPath(), IsFiltered: d.filter.isFiltered(), ReportFailure: d.reportPathFailure,
-			ReportWarning: d.request.ReportWarning,
+			ReportWarning: d.request.ReportWarning, IsCopy: d.roots.newCopyCheck(d.request.OutputDirectory),
 		}
 		if isProject {
 			options.ReportLeftover = d.request.ReportLeftover
@@ -274,6 +275,7 @@ func (d *directoryFetch) addPage(ctx context.Context, page *pb.FetchPage) error 
 	if err := d.openTree(ctx); err != nil {
 		return err
 	}
+	d.roots.addCollections(page.GetCollections())
 	collections, stripes := indexPage(page)
 	d.next.keyEpochs = d.next.keyEpochs.addPage(page)
 	for _, entry := range entries {

@@ -34,6 +34,7 @@ func TestPublish(t *testing.T) {
 		"credentials": checkCredentials, "exclusions": checkExclusions, "snapshots": checkSnapshotDirectories,
 		"directories": checkDirectories, "acl": checkACL, "omissions": checkOmissions, "mtime": checkMtime,
 		"mapping": checkMapping, "growing": checkGrowingFile, "instrument": checkInstrument,
+		"aclmask": checkFetchKeepsACLMasksOnlyInThePublishedDirectory,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -196,12 +196,19 @@ func (d *Directory) getChildMode(version *pb.FileVersion) fs.FileMode {
 // getExistingChildMode is getChildMode for the entry open, with mode current, that the fetch has not created.
 func (d *Directory) getExistingChildMode(version *pb.FileVersion, open *os.File, current fs.FileMode) fs.FileMode {
 	keptBits := current & d.clearedNewChildBits & fs.FileMode(version.GetMode()) &^ d.tree.umask &^ d.clearedChildBits
+	if d.isCopy() {
+		return d.getChildMode(version) | keptBits
+	}
 	return keepACLMask(open, current, d.getChildMode(version)|keptBits)
 }
 
-// keepsACLMask is false for an output directory that is a mirror or was empty, whose ACL may only be inherited.
+func (d *Directory) isCopy() bool {
+	return d.tree.treeOptions.IsCopy != nil && d.tree.treeOptions.IsCopy(d.path)
+}
+
+// keepsACLMask is false for a copy, and for an output directory that is a mirror or was empty, whose ACL may only be inherited.
 func (d *Directory) keepsACLMask() bool {
-	return d.parent != nil || d.tree.Mirror == nil && !d.tree.wasEmpty
+	return (d.parent != nil || d.tree.Mirror == nil && !d.tree.wasEmpty) && !d.isCopy()
 }
 
 func (d *Directory) getIndexedMode() fs.FileMode {

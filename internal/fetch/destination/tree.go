@@ -22,6 +22,9 @@ type TreeOptions struct {
 	Path []byte
 	// IsFiltered is set if the listing omits entries beneath Path.
 	IsFiltered bool
+	// IsCopy, if set, reports whether a directory is outside every published one. The index cannot tell a directory that is
+	// shared only by an ACL from a restricted one, so only a copy loses the masks of its ACLs.
+	IsCopy func(directoryPath string) bool
 	// ReportFailure is called for each directory that fails.
 	ReportFailure func(path []byte, err error)
 	// ReportWarning, if set, is called for the first entry that is written although its attributes cannot be set.

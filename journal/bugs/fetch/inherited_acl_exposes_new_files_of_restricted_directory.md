@@ -17,7 +17,7 @@ They lose the bits for others too, unless the indexed mode admits others, becaus
 **Cost.** A file that is restored beneath a directory shared only by an ACL, with a default ACL, is private until its owner changes its mode. Each existing
 directory takes one more `fstat`, which was not timed.
 
-**Remaining.** Unlike in 359f116d, files that were fetched before the restriction stay readable through the ACL; `--mirror` restricts them.
+**Remaining**, and [fixed later](repeated_fetch_keeps_earlier_files_readable_by_acl.md) outside the published directory. Unlike in 359f116d, files that were fetched before the restriction stay readable through the ACL; `--mirror` restricts them.
 An NFSv4 ACL, or one that was set by hand without a default ACL, still gives access to new files in subdirectories.
 
 **Test.** `TestInheritedACLDoesNotExposeNewEntriesOfARestrictedDirectory`.
