@@ -76,8 +76,10 @@ func (x *WebEndpoint) GetCertificatePem() []byte {
 }
 
 type S3CredentialsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LifetimeNs    int64                  `protobuf:"varint,1,opt,name=lifetime_ns,json=lifetimeNs,proto3" json:"lifetime_ns,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	LifetimeNs int64                  `protobuf:"varint,1,opt,name=lifetime_ns,json=lifetimeNs,proto3" json:"lifetime_ns,omitempty"`
+	// The keys are for one process, whose job may have other processes with other keys.
+	IsForProcess  bool `protobuf:"varint,2,opt,name=is_for_process,json=isForProcess,proto3" json:"is_for_process,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,6 +119,13 @@ func (x *S3CredentialsRequest) GetLifetimeNs() int64 {
 		return x.LifetimeNs
 	}
 	return 0
+}
+
+func (x *S3CredentialsRequest) GetIsForProcess() bool {
+	if x != nil {
+		return x.IsForProcess
+	}
+	return false
 }
 
 type S3Credentials struct {
@@ -370,10 +379,11 @@ const file_fedstore_v1_web_proto_rawDesc = "" +
 	"\x15fedstore/v1/web.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"H\n" +
 	"\vWebEndpoint\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12'\n" +
-	"\x0fcertificate_pem\x18\x02 \x01(\fR\x0ecertificatePem\"7\n" +
+	"\x0fcertificate_pem\x18\x02 \x01(\fR\x0ecertificatePem\"]\n" +
 	"\x14S3CredentialsRequest\x12\x1f\n" +
 	"\vlifetime_ns\x18\x01 \x01(\x03R\n" +
-	"lifetimeNs\"\xb4\x01\n" +
+	"lifetimeNs\x12$\n" +
+	"\x0eis_for_process\x18\x02 \x01(\bR\fisForProcess\"\xb4\x01\n" +
 	"\rS3Credentials\x124\n" +
 	"\bendpoint\x18\x01 \x01(\v2\x18.fedstore.v1.WebEndpointR\bendpoint\x12\"\n" +
 	"\raccess_key_id\x18\x02 \x01(\tR\vaccessKeyId\x12*\n" +

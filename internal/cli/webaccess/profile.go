@@ -35,7 +35,8 @@ func newProfileCommand(environment *command.Environment) *cobra.Command {
 		RunE: func(subcommand *cobra.Command, _ []string) error {
 			// Only the endpoint of these keys is used.
 			var gatewayAddress string
-			credentials, certificatePath, err := issueCredentials(subcommand.Context(), environment, time.Minute, &gatewayAddress)
+			request := &pb.S3CredentialsRequest{LifetimeNs: int64(time.Minute)}
+			credentials, certificatePath, err := issueCredentials(subcommand.Context(), environment, request, &gatewayAddress)
 			if err != nil {
 				return err
 			}

@@ -47,7 +47,8 @@ func newCredentialsCommand(environment *command.Environment) *cobra.Command {
 		if *isForProcess && !subcommand.Flags().Changed("expires") {
 			lifetime = processCredentialLifetime
 		}
-		credentials, certificatePath, err := issueCredentials(subcommand.Context(), environment, lifetime, gatewayAddress)
+		request := &pb.S3CredentialsRequest{LifetimeNs: int64(lifetime), IsForProcess: *isForProcess}
+		credentials, certificatePath, err := issueCredentials(subcommand.Context(), environment, request, gatewayAddress)
 		if err != nil {
 			return err
 		}
@@ -76,10 +77,10 @@ func newCredentialsCommand(environment *command.Environment) *cobra.Command {
 
 // issueCredentials also returns the result of saveCertificate. gatewayAddress is that of callGateway.
 func issueCredentials(
-	ctx context.Context, environment *command.Environment, lifetime time.Duration, gatewayAddress *string,
+	ctx context.Context, environment *command.Environment, request *pb.S3CredentialsRequest, gatewayAddress *string,
 ) (_ *pb.S3Credentials, certificatePath string, _ error) {
 	credentials, err := callGateway(ctx, environment, gatewayAddress, func(ctx context.Context, gateway pb.WebAccessClient) (*pb.S3Credentials, error) {
-		return gateway.IssueS3Credentials(ctx, &pb.S3CredentialsRequest{LifetimeNs: int64(lifetime)})
+		return gateway.IssueS3Credentials(ctx, request)
 	})
 	if err == nil {
 		certificatePath, err = saveCertificate(environment, credentials.Endpoint)

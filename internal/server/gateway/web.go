@@ -174,7 +174,11 @@ func (a *webAccess) IssueS3Credentials(ctx context.Context, request *pb.S3Creden
 		return nil, errcode.New(errcode.Invalid, "the lifetime of S3 credentials is %s, expected more than 0 and at most %s", lifetime, identity.CertificateLifetime)
 	}
 	expiry := a.clock.GetTime().Add(lifetime).Truncate(time.Second)
-	accessKeyID, secretKey := a.issuer.IssueKeys(user, expiry)
+	issueKeys := a.issuer.IssueKeys
+	if request.IsForProcess {
+		issueKeys = a.issuer.IssueProcessKeys
+	}
+	accessKeyID, secretKey := issueKeys(user, expiry)
 	if err := a.versions.RecordIssue(accessKeyID); err != nil {
 		return nil, err
 	}

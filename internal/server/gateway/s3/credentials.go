@@ -9,6 +9,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"io/fs"
+	"strings"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/principal"
@@ -25,6 +26,8 @@ const (
 	accessKeyPrefix = "FS2"
 	version1Prefix  = "FS1"
 	nonceSize       = 4
+	// processKeyMarker precedes the prefix in the ID of a key from IssueProcessKeys.
+	processKeyMarker = "P"
 )
 
 var accessKeyEncoding = base32.StdEncoding.WithPadding(base32.NoPadding)
@@ -59,6 +62,13 @@ func (i *Issuer) IssueKeys(user principal.Principal, expiry time.Time) (accessKe
 	return accessKeyID, i.deriveSecretKey(accessKeyID)
 }
 
+// IssueProcessKeys is IssueKeys for one process of a job.
+func (i *Issuer) IssueProcessKeys(user principal.Principal, expiry time.Time) (accessKeyID, secretKey string) {
+	accessKeyID, _ = i.IssueKeys(user, expiry)
+	accessKeyID = processKeyMarker + accessKeyID
+	return accessKeyID, i.deriveSecretKey(accessKeyID)
+}
+
 func (i *Issuer) deriveSecretKey(accessKeyID string) string {
 	return hex.EncodeToString(computeHMAC(i.signingKey, accessKeyID))
 }
@@ -69,22 +79,25 @@ type accessKey struct {
 	generation   uint64
 	history      principal.HistoryID
 	expiry       time.Time
+	isForProcess bool
 }
 
 // decodeAccessKeyID does not authenticate anything; only a valid signature does.
 func decodeAccessKeyID(accessKeyID string) (_ accessKey, isValid bool) {
 	const generationOffset = 8 + nonceSize
 	const historyOffset = generationOffset + 8
-	prefix := accessKeyID[:min(len(accessKeyID), len(accessKeyPrefix))]
+	encoded, isForProcess := strings.CutPrefix(accessKeyID, processKeyMarker)
+	prefix := encoded[:min(len(encoded), len(accessKeyPrefix))]
 	nameOffset, isKnown := map[string]int{
 		version1Prefix: generationOffset, accessKeyPrefix: historyOffset,
 		version3Prefix: historyOffset + len(principal.HistoryID{}),
 	}[prefix]
-	fields, err := accessKeyEncoding.DecodeString(accessKeyID[len(prefix):])
+	fields, err := accessKeyEncoding.DecodeString(encoded[len(prefix):])
 	if !isKnown || err != nil || len(fields) <= nameOffset {
 		return accessKey{}, false
 	}
 	key := accessKey{id: accessKeyID, userName: string(fields[nameOffset:]), expiry: time.Unix(int64(binary.BigEndian.Uint64(fields)), 0)}
+	key.isForProcess = isForProcess
 	if nameOffset >= historyOffset {
 		key.generation = binary.BigEndian.Uint64(fields[generationOffset:])
 		key.history = principal.DecodeHistoryID(fields[historyOffset:nameOffset])

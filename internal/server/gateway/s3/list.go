@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/server/gateway/web"
@@ -140,13 +142,18 @@ func (c *call) recordPage(query listQuery, page listPage) error {
 			entries = append(entries, file)
 		}
 	}
+	largeFiles := entries
 	if page.isTruncated && page.version.ProjectID != 0 {
 		entries = append(entries, newMarkerEntry(query, page.lastItem, page.version))
 	}
 	if _, err := c.versions.recordVersions(c.key, c.bucket, entries...); err != nil {
 		return err
 	}
-	return c.versions.recordListedFiles(c.key, c.bucket, page.files...)
+	var records errgroup.Group
+	if c.key.isForProcess {
+		records.Go(func() error { return c.versions.recordSharedListing(c.key, c.bucket, page.files, largeFiles) })
+	}
+	return cmp.Or(c.versions.recordListedFiles(c.key, c.bucket, page.files...), records.Wait())
 }
 
 func (c *call) parseListQuery(isVersion2 bool) (listQuery, error) {

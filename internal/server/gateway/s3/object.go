@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net/http"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/server/gateway/web"
 )
@@ -90,9 +92,24 @@ func (c *call) planReply(entry *client.Entry) (web.Reply, error) {
 			return web.Reply{}, err
 		}
 	}
+	var hasSharedConflict bool
+	var records errgroup.Group
+	if c.key.isForProcess {
+		records.Go(func() (err error) {
+			mayContinue := !reply.IsValidated && (reply.IsPartial || reply.HasDateCondition)
+			hasSharedConflict, err = c.versions.recordSharedVersion(c.key, c.bucket, *entry, mayContinue)
+			return err
+		})
+	}
 	hasOtherVersion, err := c.versions.recordVersions(c.key, c.bucket, *entry)
-	if err != nil {
+	if err := cmp.Or(err, records.Wait()); err != nil {
 		return web.Reply{}, err
+	}
+	if hasSharedConflict {
+		c.response.Header().Del("Content-Range")
+		return web.Reply{}, newError(http.StatusPreconditionFailed, "PreconditionFailed",
+			"%q has changed since another process read it with the keys of `fedstore s3 profile`; "+
+				"give all processes of this job the keys of one `fedstore s3 credentials`, or send If-Match", entry.Path)
 	}
 	if needsSingleVersion && (hasOtherVersion || mayKnowOtherVersion || c.versions.mayLackRecords(c.key)) {
 		c.response.Header().Del("Content-Range")
