@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -19,6 +20,7 @@ const (
 	counterDirectory = "s3-counters"
 	// An empty file with lossSuffix records that a counter was found too low.
 	lossSuffix         = ".lost"
+	doubtSuffix        = ".hung"
 	maxCachedKeyCount  = 4096
 	spaceCheckInterval = 30 * time.Second
 )
@@ -30,10 +32,14 @@ type lossDetector struct {
 
 	mutex       sync.Mutex
 	counterName string
+	// completeDisks has the size of that counter by the index of each disk that has all of it. It is nil for a new one.
+	completeDisks map[int]uint64
 	// expectedSizes has the greatest size of each counter that was reported or required.
 	expectedSizes map[string]uint64
 	// latestLoss is the name of the latest counter that was too low, or "".
 	latestLoss string
+	// latestDoubt is the same with doubtSuffix, for a counter that a hung disk may have. It ends when that disk answers.
+	latestDoubt string
 	// lossAtIssue caches the records of RecordIssue, by access key ID.
 	lossAtIssue *cache.Cache[string, string]
 }
@@ -52,30 +58,68 @@ func (l *VersionLog) NewServices(runtime *node.Runtime) []node.Service {
 
 // appendToFile returns the size of the longest durable copy, or 0 if no disk works.
 func (d *lossDetector) appendToFile(name string, data []byte) uint64 {
+	return getMaxSize(d.appendToDisks(name, data, nil))
+}
+
+func getMaxSize(sizesByDisk map[int]uint64) (maxSize uint64) {
+	for _, size := range sizesByDisk {
+		maxSize = max(maxSize, size)
+	}
+	return maxSize
+}
+
+// appendToDisks returns the sizes of the durable copies. It uses the keys of selectedDisks, or all disks if that is nil.
+func (d *lossDetector) appendToDisks(name string, data []byte, selectedDisks map[int]uint64) (sizesByDisk map[int]uint64) {
 	var mutex sync.Mutex
-	var maxSize int64
-	_, _ = d.counters.ApplyToDisks(func(_ int, directory string) error {
+	sizes := map[int]uint64{}
+	_, _ = d.counters.ApplyToDisks(func(diskIndex int, directory string) error {
+		if _, isSelected := selectedDisks[diskIndex]; selectedDisks != nil && !isSelected {
+			return nil
+		}
 		info, err := mirrorlog.AppendToCopy(filepath.Join(directory, name), mirrorlog.OpenOrCreate, data)
 		if err == nil {
 			mutex.Lock()
 			defer mutex.Unlock()
-			maxSize = max(maxSize, info.Size())
+			sizes[diskIndex] = uint64(info.Size())
 		}
 		return err
 	})
 	mutex.Lock()
 	defer mutex.Unlock()
-	return uint64(maxSize)
+	return maps.Clone(sizes)
 }
 
+// TakeSizes advances a counter only on the disks that have all of its reports. Two disks that have each missed one would
+// otherwise have equal counters, although neither has all records.
 func (d *lossDetector) TakeSizes() map[string]uint64 {
 	d.RequireSizes(nil) // A new counter would otherwise outgrow the lost one.
 	d.mutex.Lock()
-	name := d.counterName
+	name, completeDisks := d.counterName, d.completeDisks
 	d.mutex.Unlock()
-	sizes := map[string]uint64{name: d.appendToFile(name, []byte{0})}
+	sizesByDisk := d.appendToDisks(name, []byte{0}, completeDisks)
+	if len(sizesByDisk) == 0 && completeDisks != nil {
+		d.mutex.Lock()
+		d.startNextCounter()
+		name = d.counterName
+		d.mutex.Unlock()
+		sizesByDisk = d.appendToDisks(name, []byte{0}, nil)
+	}
+	maxSize := getMaxSize(sizesByDisk)
+	maps.DeleteFunc(sizesByDisk, func(_ int, size uint64) bool { return size < maxSize })
+	d.mutex.Lock()
+	if d.counterName == name && len(sizesByDisk) > 0 {
+		d.completeDisks = sizesByDisk
+	}
+	d.mutex.Unlock()
+	sizes := map[string]uint64{name: maxSize}
 	d.addExpectedSizes(sizes)
 	return sizes
+}
+
+// startNextCounter requires d.mutex.
+func (d *lossDetector) startNextCounter() {
+	number, _ := strconv.ParseUint(d.counterName, 10, 64)
+	d.counterName, d.completeDisks = fmt.Sprintf("%0*d", len(d.counterName), number+1), nil
 }
 
 // addExpectedSizes returns a copy of all expected sizes.
@@ -94,8 +138,9 @@ func (d *lossDetector) addExpectedSizes(sizes map[string]uint64) map[string]uint
 // RequireSizes also requires the sizes of earlier calls and reports.
 func (d *lossDetector) RequireSizes(expectedSizes map[string]uint64) {
 	expectedSizes = d.addExpectedSizes(expectedSizes)
-	actualSizes, latestLoss := map[string]uint64{}, ""
-	for _, file := range d.counters.ListFiles() {
+	actualSizes, latestLoss, latestDoubt := map[string]uint64{}, "", ""
+	files, hungErr := d.counters.ListFilesAndHungDisks()
+	for _, file := range files {
 		actualSizes[file.Name] = uint64(file.Copies[0].Size)
 		if name, isLoss := strings.CutSuffix(file.Name, lossSuffix); isLoss {
 			latestLoss = name
@@ -103,16 +148,20 @@ func (d *lossDetector) RequireSizes(expectedSizes map[string]uint64) {
 	}
 	for name, expectedSize := range expectedSizes {
 		isCounter := strings.Trim(name, "0123456789") == "" // The name comes from another site.
-		if isCounter && actualSizes[name] < expectedSize && name > latestLoss {
+		switch {
+		case !isCounter || actualSizes[name] >= expectedSize || name <= latestLoss:
+		case hungErr != nil:
+			latestDoubt = max(latestDoubt, name+doubtSuffix)
+		default:
 			latestLoss = name
 			d.appendToFile(name+lossSuffix, nil)
 		}
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.latestLoss = max(d.latestLoss, latestLoss)
-	if d.latestLoss == d.counterName {
-		d.counterName += "0" // A further loss needs a later name.
+	d.latestLoss, d.latestDoubt = max(d.latestLoss, latestLoss), latestDoubt
+	if d.latestLoss == d.counterName || latestDoubt == d.counterName+doubtSuffix {
+		d.startNextCounter() // A further loss needs a later name.
 	}
 }
 
@@ -122,7 +171,7 @@ func (l *VersionLog) getLatestLoss() (string, error) {
 	l.losses.RequireSizes(nil)
 	l.losses.mutex.Lock()
 	defer l.losses.mutex.Unlock()
-	return l.losses.latestLoss, err
+	return max(l.losses.latestLoss, l.losses.latestDoubt), err
 }
 
 // newIssueEntry stands for the issue of a key after loss. No object has its path.
