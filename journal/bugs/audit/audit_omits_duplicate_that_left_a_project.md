@@ -9,8 +9,12 @@
 **Fix.** For paths that the history has removed or updated, the hashes come from their collection. Only its owner may list that, so another manager gets, in
 doubt, each key read of the project that may concern the path, without file names.
 
-**Still open.** [The seed of a deleted stripe](compaction_hides_readers_of_a_duplicate.md) is omitted for a duplicate or a former name that has lost its copy. Nothing then
-relates the stripe to that hash. The remedy is to store a stripe's hashes when it is deleted, which is a rule of the state machine, or with each read, which is up to 8,192 hashes a seed. Neither was built.
+**Second fix.** [The seed of a deleted stripe](compaction_hides_readers_of_a_duplicate.md) was omitted for a duplicate if either path had no copy. At the first such seed, the audit of a
+collection's path now scans the current and saved versions for the same content, and keeps the seed if it finds any. That costs one listing of the collection.
 
-**Tests.** `TestAuditOfAProjectFollowsASeedToADuplicateThatHasLeft`, and the expected failure
-`TestAuditKeepsTheSeedOfADeletedStripeForADuplicateWhoseOriginalHasNoCopy`.
+**Still open.** The seed is omitted once the other path has that content neither in the index nor in a copy, as after a rename whose former name was released. Nothing then
+relates the stripe to that hash, and a file that was always private has the same state. The remedy is to store a stripe's hashes when it is deleted, which is a rule of the state machine and never frees them, or with each read,
+which is up to 8,192 hashes a seed. Neither was built.
+
+**Tests.** `TestAuditOfAProjectFollowsASeedToADuplicateThatHasLeft`, `TestAuditKeepsTheSeedOfADeletedStripeForADuplicateWhoseOriginalHasNoCopy`, and the expected failure
+`TestAuditKeepsTheSeedOfADeletedStripeForADuplicateWhoseOriginalIsGone`.

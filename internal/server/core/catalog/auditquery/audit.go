@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -257,6 +258,9 @@ func readAudit(ctx context.Context, r *view.Request, message *pb.ReadAuditReques
 	if len(message.Path) > 0 {
 		if err := filter.loadHashes(ctx, message.Name); err != nil {
 			return err
+		}
+		if resolved.Project == nil && len(filter.pathsByHash) > 0 {
+			filter.findUnsavedDuplicate = sync.OnceValues(func() (bool, error) { return filter.hasDuplicateVersion(ctx, pager.sendIfDue) })
 		}
 		if err := filter.loadChanges(ctx, pager.sendIfDue); err != nil {
 			return err

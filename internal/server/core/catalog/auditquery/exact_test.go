@@ -195,7 +195,6 @@ func TestAuditOfAProjectFollowsASeedToADuplicateThatHasLeft(t *testing.T) {
 	require.Equal(t, "[data]", fmt.Sprintf("%s", paths))
 }
 
-// An expected failure: see journal/bugs/audit/audit_omits_duplicate_that_left_a_project.md.
 func TestAuditKeepsTheSeedOfADeletedStripeForADuplicateWhoseOriginalHasNoCopy(t *testing.T) {
 	f := studyFixture{catalogtest.NewFixture(t)}
 	id := f.RegisterCollection("data")
@@ -208,6 +207,22 @@ func TestAuditKeepsTheSeedOfADeletedStripeForADuplicateWhoseOriginalHasNoCopy(t 
 		Paths: [][]byte{[]byte("data")},
 	}))
 	require.Len(t, f.listRecords("data:shared", view.ActionReadKeys), 1)
+	require.Len(t, f.listRecords("data:duplicate", view.ActionReadKeys), 1)
+}
+
+// An expected failure: see journal/bugs/audit/audit_omits_duplicate_that_left_a_project.md.
+func TestAuditKeepsTheSeedOfADeletedStripeForADuplicateWhoseOriginalIsGone(t *testing.T) {
+	f := studyFixture{catalogtest.NewFixture(t)}
+	id := f.RegisterCollection("data")
+	duplicate := catalogtest.NewFile(id, "duplicate", 1)
+	f.PublishFiles(catalogtest.NewFile(id, "shared", 1), duplicate)
+	deletedStripeID := f.SaveBlobs(duplicate) + 1000
+	f.ShareFiles("study", "data/shared")
+	require.NoError(t, f.Core.AuditLog.Append(&pb.AuditRecord{
+		User: "reader", Action: view.ActionReadKeys, StripeIds: []uint64{deletedStripeID}, Name: "study", IsProject: true, Site: "site01",
+		Paths: [][]byte{[]byte("data")},
+	}))
+	f.PublishFiles(catalogtest.NewFile(id, "shared", 2))
 	require.Empty(t, f.listRecords("data:duplicate", view.ActionReadKeys), "the expected failure is absent; update the known issues")
 	t.Skip("expected failure: nothing relates a deleted stripe to the hashes that it held")
 }

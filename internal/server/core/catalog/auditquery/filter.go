@@ -64,6 +64,8 @@ type auditFilter struct {
 	hasOmittedPaths      bool
 	// mayHaveDuplicate is set for a collection if content within path may have a copy outside it.
 	mayHaveDuplicate bool
+	// findUnsavedDuplicate is set for a path of a collection. It scans the collection on its first call.
+	findUnsavedDuplicate func() (bool, error)
 }
 
 // pathChange is a project version from which on the project may, or cannot, hold a file within a path.
@@ -215,6 +217,26 @@ func (f *auditFilter) hasFurtherCopy(copyCounts map[blobID]uint64) (bool, error)
 	return false, nil
 }
 
+// hasDuplicateVersion reports whether a current or saved version outside f.path has content of f.pathsByHash.
+func (f *auditFilter) hasDuplicateVersion(ctx context.Context, reportProgress func() error) (bool, error) {
+	errFound := errors.New("the collection has a duplicate")
+	query := &listing.Query{Recursive: true, IncludeVersions: true}
+	err := listing.ScanPages(ctx, f.Request, f.resolved.Name, &pb.Consistency{Linearizable: true}, query,
+		func(_ *view.Resolution, _ time.Time, page *listing.Page) error {
+			for _, entry := range page.Entries {
+				if len(f.pathsByHash[getBlobID(entry.File)]) > 0 && !names.IsWithin(entry.File.Path, f.path) {
+					return errFound
+				}
+			}
+			return reportProgress()
+		})
+	// After Corrupt, the collection has changed during the listing, and a duplicate is possible.
+	if code := errcode.Get(err); errors.Is(err, errFound) || code == errcode.Corrupt || code == errcode.NotFound {
+		return code != errcode.NotFound, nil
+	}
+	return false, err
+}
+
 // loadDeletedPaths sets f.deletedPathsByStripe for the audit of a collection.
 func (f *auditFilter) loadDeletedPaths() error {
 	f.deletedPathsByStripe = map[uint64][][]byte{}
@@ -349,6 +371,12 @@ func (f *auditFilter) filterRecord(record *pb.AuditRecord, visit func(*pb.AuditR
 		}
 		// A seed whose files are unknown may open this content under a path of any project.
 		isRelevant = isRelevant || f.mayHaveDuplicate && len(record.StripeIds) > 0
+		if !isRelevant && len(record.StripeIds) > 0 && f.findUnsavedDuplicate != nil {
+			var err error
+			if isRelevant, err = f.findUnsavedDuplicate(); err != nil {
+				return err
+			}
+		}
 	case record.Action == "fetch" && record.Tag != "" && len(f.path) > 0 && !isHistoryLost:
 		var err error
 		if isRelevant, err = f.mayTagServePath(record); err != nil {
