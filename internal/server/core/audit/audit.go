@@ -138,9 +138,15 @@ func (l *Log) SetClock(getUnixNanos func() int64) { l.getUnixNanos = getUnixNano
 
 // Append sets the time of record and stores it durably. If no other site acknowledges that, it retracts the record.
 func (l *Log) Append(record *pb.AuditRecord) error {
+	_, err := l.AppendRetractable(record)
+	return err
+}
+
+// AppendRetractable is Append for a change that may be refused. The caller then calls retract, which removes the record from all scans.
+func (l *Log) AppendRetractable(record *pb.AuditRecord) (retract func(), _ error) {
 	added := l.addToBatch(record)
 	added.storeRecord()
-	return added.Confirm()
+	return added.Retract, added.Confirm()
 }
 
 // addToBatch sets the time of record, and hides it before any scan can find it.

@@ -35,11 +35,6 @@ func CheckPathCount(pathCount int) error {
 	return nil
 }
 
-// RecordChange adds a change of durable copies to the site's audit log.
-func (a *Authorizer) RecordChange(user, action string, collection *pb.Collection, paths [][]byte) error {
-	return a.auditLog.Append(&pb.AuditRecord{User: user, Action: action, Name: collection.Name, Paths: paths, Site: a.site})
-}
-
 // RequireAgentCollection returns a collection that the calling agent publishes for its owner.
 func (a *Authorizer) RequireAgentCollection(ctx context.Context, collectionID uint64) (*pb.Collection, error) {
 	publisher, err := a.RequirePublisher(ctx)

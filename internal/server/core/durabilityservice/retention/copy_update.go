@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers"
 )
 
 // maxPendingBatchCount batches of an update or a deletion are under way at once. The replica admits fewer to the log.
@@ -31,8 +32,10 @@ type copyUpdate struct {
 }
 
 // updateAllCopies returns errcode.Conflict if a protect has overtaken it, or if it has released a copy without a mark.
+// It retracts change if it has changed nothing.
 func (s *Service) updateAllCopies(
-	ctx context.Context, collection *pb.Collection, request *pb.UpdateCopiesRequest, send func(*pb.UpdateCopiesProgress) error,
+	ctx context.Context, collection *pb.Collection, request *pb.UpdateCopiesRequest, change *callers.Change,
+	send func(*pb.UpdateCopiesProgress) error,
 ) error {
 	hasJobs, isRefused, err := s.updateJobExclusion(ctx, collection, request)
 	if err != nil {
@@ -47,6 +50,10 @@ func (s *Service) updateAllCopies(
 		return err
 	}
 	hasParts, err := s.releaseParts(ctx, collection.Id, request)
+	isEveryCopyRefused := request.Action == pb.CopyAction_COPY_ACTION_RELEASE && u.total.GetFileCount() == 0 && u.total.GetDeleteAfterNs() == 0
+	if err == nil && !hasParts && (!hasJobs || isRefused) && (u.total == nil || isEveryCopyRefused) {
+		change.Retract()
+	}
 	if err == nil && u.total == nil && !hasParts {
 		return newNoCopyError(request, hasJobs)
 	}

@@ -79,7 +79,8 @@ func (s *Service) PruneSnapshots(request *pb.PruneSnapshotsRequest, stream grpc.
 		}
 		return s.sendSnapshots(stream, collection.Id, snapshots, err)
 	}
-	if err := s.callers.RecordChange(collection.Owner, "prune", collection, [][]byte{nil}); err != nil {
+	change, err := s.callers.BeginChange(collection.Owner, "prune", collection, [][]byte{nil})
+	if err != nil {
 		return err
 	}
 	prune := &pb.PruneSnapshotsCommand{Rules: request.Rules, RetentionPeriodNs: s.trust.GetRegistry().GetRetentionPeriodNs()}
@@ -91,6 +92,7 @@ func (s *Service) PruneSnapshots(request *pb.PruneSnapshotsRequest, stream grpc.
 	}
 	result, logIndex, err := s.replica.ProposeRequest(ctx, requestID,
 		&pb.DurabilityCommand{Command: &pb.DurabilityCommand_Snapshot{Snapshot: command}})
+	change.RetractIfRejected(err)
 	if err == nil {
 		err = stream.Send(&pb.SnapshotPage{Position: &pb.Position{Group: raftgroup.Durability, Index: logIndex}})
 	}

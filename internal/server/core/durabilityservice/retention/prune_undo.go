@@ -14,12 +14,14 @@ func (s *Service) UndoPrunes(request *pb.UndoPrunesRequest, stream grpc.ServerSt
 	if err != nil {
 		return err
 	}
-	if err := s.callers.RecordChange(collection.Owner, "undo-prune", collection, [][]byte{nil}); err != nil {
+	change, err := s.callers.BeginChange(collection.Owner, "undo-prune", collection, [][]byte{nil})
+	if err != nil {
 		return err
 	}
 	result, logIndex, err := s.replica.ProposeSnapshotCommand(ctx, &pb.SnapshotCommand{
 		CollectionId: collection.Id, Command: &pb.SnapshotCommand_UndoPrunes{UndoPrunes: &pb.Empty{}},
 	})
+	change.RetractIfRejected(err)
 	if err == nil {
 		err = stream.Send(&pb.SnapshotPage{Position: &pb.Position{Group: raftgroup.Durability, Index: logIndex}})
 	}

@@ -50,13 +50,15 @@ func (s *Service) UpdateCopies(request *pb.UpdateCopiesRequest, stream grpc.Serv
 	}
 	// The record comes first, because a release takes effect even if its caller has left.
 	action := map[pb.CopyAction]string{pb.CopyAction_COPY_ACTION_RELEASE: "unprotect", pb.CopyAction_COPY_ACTION_RESTORE: "undo-unprotect"}
-	if err := s.callers.RecordChange(caller.GetAddress(), action[request.Action], collection, [][]byte{request.Path}); err != nil {
+	change, err := s.callers.BeginChange(caller.GetAddress(), action[request.Action], collection, [][]byte{request.Path})
+	if err != nil {
 		return err
 	}
 	for range local.MaxPlanAttempts {
-		if err = s.updateAllCopies(ctx, collection, request, stream.Send); errcode.Get(err) != errcode.Conflict {
+		if err = s.updateAllCopies(ctx, collection, request, change, stream.Send); errcode.Get(err) != errcode.Conflict {
 			return err
 		}
+		change = nil // That attempt may have had an effect.
 		if err := s.replica.WaitLinearizable(ctx, raftgroup.Durability); err != nil {
 			return err
 		}

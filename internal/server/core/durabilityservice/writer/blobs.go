@@ -15,6 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
@@ -127,14 +128,19 @@ func (s *Service) LinkCopies(ctx context.Context, request *pb.LinkCopiesRequest)
 	if err := s.health.WaitForLossTolerance(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.callers.RecordChange(collection.Owner, "protect", collection, paths); err != nil {
+	change, err := s.callers.BeginChange(collection.Owner, "protect", collection, paths)
+	if err != nil {
 		return nil, err
 	}
 	command := contentstate.NewLinkCommand(collection.Id, collection.Region, request)
 	command.PublisherId = collection.PublisherId
 	result, logIndex, err := s.replica.ProposeCommand(ctx, command)
 	if err != nil {
+		change.RetractIfRejected(err)
 		return nil, err
+	}
+	if len(result.RefusedIndexes) > 0 {
+		s.omitRefusedLinks(change, collection, paths, result.RefusedIndexes)
 	}
 	err = s.replica.WaitApplied(ctx, raftgroup.Durability, logIndex)
 	if err == nil {
@@ -144,4 +150,17 @@ func (s *Service) LinkCopies(ctx context.Context, request *pb.LinkCopiesRequest)
 		err = s.replica.WaitMajorityAgreement(ctx, raftgroup.Durability, logIndex)
 	}
 	return &pb.LinkCopiesResponse{LogIndex: logIndex, RefusedIndexes: result.RefusedIndexes}, err
+}
+
+// omitRefusedLinks replaces change with a record of the paths that were linked. It keeps change if that cannot be written.
+func (s *Service) omitRefusedLinks(change *callers.Change, collection *pb.Collection, paths [][]byte, refusedIndexes []uint32) {
+	var linkedPaths [][]byte
+	for i, path := range paths {
+		if !slices.Contains(refusedIndexes, uint32(i)) {
+			linkedPaths = append(linkedPaths, path)
+		}
+	}
+	if len(linkedPaths) == 0 || s.callers.RecordChange(collection.Owner, "protect", collection, linkedPaths) == nil {
+		change.Retract()
+	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/format/pack"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/health"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/manifests"
@@ -215,7 +216,8 @@ func (s *Service) CommitStripe(ctx context.Context, request *pb.CommitStripeRequ
 		return nil, err
 	}
 	checkStart, listSilentGroups := time.Now(), s.startHolderCheck(ctx, stripe)
-	if err := s.prepareCommit(ctx, stripe, request.Items); err != nil {
+	change, err := s.prepareCommit(ctx, stripe, request.Items)
+	if err != nil {
 		return nil, err
 	}
 	// After an election, the holders' answers are older than the failure that caused it.
@@ -223,15 +225,22 @@ func (s *Service) CommitStripe(ctx context.Context, request *pb.CommitStripeRequ
 		listSilentGroups = s.startHolderCheck(ctx, stripe)
 	}
 	if silentIndexes := listSilentGroups(); len(silentIndexes) > 0 {
+		change.Retract()
 		return &pb.CommitStripeResponse{StaleGroupIndexes: silentIndexes}, nil
 	}
 	if !s.waitForPrecedingCommits(ctx, request.PrecedingStripeIds) {
+		change.Retract()
 		return &pb.CommitStripeResponse{IsDeferred: true}, nil
 	}
 	proposalContext, endAnnouncement := s.replica.AnnounceStripeCommit(ctx, stripe.Id)
 	defer endAnnouncement()
 	result, logIndex, err := s.proposeCommit(proposalContext, publisher, stripe, request)
-	if err == nil && len(result.StaleGroupIndexes)+len(result.RefusedIndexes) == 0 {
+	switch {
+	case err != nil:
+		change.RetractIfRejected(err)
+	case len(result.StaleGroupIndexes)+len(result.RefusedIndexes) > 0:
+		change.Retract()
+	default:
 		err = s.confirmCommit(ctx, stripe.Id, logIndex)
 	}
 	if result.GetSupersedesStripes() {
@@ -258,13 +267,17 @@ func (s *Service) waitForPrecedingCommits(ctx context.Context, stripeIDs []uint6
 
 // prepareCommit confirms the caller, hears enough peers and writes the audit record, in one round trip. The record
 // precedes the proposal, because a commit takes effect even if its writer has left.
-func (s *Service) prepareCommit(ctx context.Context, stripe *pb.Stripe, items []*pb.PackItem) error {
+func (s *Service) prepareCommit(ctx context.Context, stripe *pb.Stripe, items []*pb.PackItem) (*callers.Change, error) {
 	check, err := s.callers.StartAgentCheck(ctx, stripe.CollectionId)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	var change *callers.Change
 	isLikely := s.health.CheckLossTolerance(stripe.KeyId, s.health.IsPresumedLive) == nil
-	record := startRecord(isLikely, func() error { return s.recordProtect(check.Collection, stripe, items) })
+	record := startRecord(isLikely, func() (err error) {
+		change, err = s.recordProtect(check.Collection, stripe, items)
+		return err
+	})
 	err = s.health.WaitForLivePeers(ctx, func(isLive func(health.SiteNode) bool) error {
 		if err := check.Confirm(); err != nil {
 			return err
@@ -272,9 +285,13 @@ func (s *Service) prepareCommit(ctx context.Context, stripe *pb.Stripe, items []
 		return s.health.CheckLossTolerance(stripe.KeyId, isLive)
 	})
 	if err != nil {
-		return err
+		if isLikely && record() == nil {
+			change.Retract()
+		}
+		return nil, err
 	}
-	return record()
+	err = record()
+	return change, err
 }
 
 // startRecord returns a function that ends once write has. If the checks of its command are likely to pass, write begins at
@@ -345,7 +362,7 @@ func (s *Service) checkExtentSalts(stripe *pb.Stripe, items []*pb.PackItem) erro
 }
 
 // recordProtect names each file once, with the stripe that holds its root or, in format 1, its beginning.
-func (s *Service) recordProtect(collection *pb.Collection, stripe *pb.Stripe, items []*pb.PackItem) error {
+func (s *Service) recordProtect(collection *pb.Collection, stripe *pb.Stripe, items []*pb.PackItem) (*callers.Change, error) {
 	var paths [][]byte
 	for _, item := range items {
 		isNamed := item.GetRecord().GetRootSize() > 0 || item.GetRecord() == nil && item.GetExtent().GetFirstBlock() == 0
@@ -354,9 +371,9 @@ func (s *Service) recordProtect(collection *pb.Collection, stripe *pb.Stripe, it
 		}
 	}
 	if len(paths) == 0 || stripe.IsCompacted {
-		return nil
+		return nil, nil
 	}
-	return s.callers.RecordChange(collection.Owner, "protect", collection, paths)
+	return s.callers.BeginChange(collection.Owner, "protect", collection, paths)
 }
 
 // confirmCommit returns once a majority of the voters has the stripe committed. The result of the
