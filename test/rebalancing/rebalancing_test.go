@@ -165,8 +165,10 @@ func TestGroupOnTwoFailedDisksFetchesOneFragment(t *testing.T) {
 				}
 				before := listFragments(t, federation)
 				site, fragmentSize := before[0].Site, before[0].Size
-				// The store must not rebuild the first disk before the second fails.
-				federation.RunAsAdmin(t, site, "site", "set", site, "--pause", "repair", "--for", "1h")
+				// The store must not rebuild the first disk before the second fails, and no other site may take the group.
+				for _, paused := range getStatus(t, federation).Sites {
+					federation.RunAsAdmin(t, paused.Name, "site", "set", paused.Name, "--pause", "repair", "--for", "1h")
+				}
 				require.NoError(t, federation.KillTarget(t.Context(), site))
 				for _, fragmentIndex := range test.lostIndexes {
 					require.NoError(t, federation.WipeDisk(site, before[fragmentIndex].Disk))

@@ -12,7 +12,10 @@ import (
 )
 
 // ExplainMissingTarget says why each site of the region cannot take a group for which ListReplacements is empty.
-func ExplainMissingTarget(table *Table, stripe *pb.Stripe, groupIndex int, fragmentBytes uint64) string {
+// getExclusion returns the reason for which the caller excludes a site, or "".
+func ExplainMissingTarget(
+	table *Table, stripe *pb.Stripe, groupIndex int, fragmentBytes uint64, getExclusion func(site string) string,
+) string {
 	current, placements := stripe.Groups[groupIndex], listPlacements(stripe, table)
 	groupBytes, sitesByReason := GetGroupBytes(current, fragmentBytes), map[string][]string{}
 	for _, site := range table.Sites {
@@ -30,6 +33,8 @@ func ExplainMissingTarget(table *Table, stripe *pb.Stripe, groupIndex int, fragm
 			reason = "is not up"
 		case otherIndex >= 0:
 			reason = "has not confirmed the deletion of another group"
+		case getExclusion(site.Name) != "":
+			reason = getExclusion(site.Name)
 		case selectStore(site.Stores, len(current.Fragments), fragmentBytes) == nil:
 			reason = fmt.Sprintf("has no running store with room on %d working disks", len(current.Fragments))
 		case site.Name != current.Site && getFreeBytes(site) < groupBytes:

@@ -129,12 +129,26 @@ func (p *Planner) countDiskFailures(diskID uint64) (count int) {
 // PlanLocalMove returns one group of stripe with its fragments on failed and evacuating disks moved
 // to other disks of its store, or nil if there are too few. It does not charge the table.
 func (p *Planner) PlanLocalMove(stripe *pb.Stripe, groupIndex int, fragmentBytes uint64) *pb.Group {
+	return p.planDiskChange(stripe, groupIndex, fragmentBytes, isWorking)
+}
+
+// PlanLocalRebuild is PlanLocalMove for the fragments on failed disks alone. It returns nil if the group has none.
+func (p *Planner) PlanLocalRebuild(stripe *pb.Stripe, groupIndex int, fragmentBytes uint64) *pb.Group {
+	if current := stripe.Groups[groupIndex]; CountFailedDisks(p.Table.GetStore(current.Site, current.Store), current) == 0 {
+		return nil
+	}
+	return p.planDiskChange(stripe, groupIndex, fragmentBytes, func(disk *pb.StorageDisk) bool { return !disk.GetFailed() })
+}
+
+func (p *Planner) planDiskChange(
+	stripe *pb.Stripe, groupIndex int, fragmentBytes uint64, keepsFragment func(*pb.StorageDisk) bool,
+) *pb.Group {
 	current := stripe.Groups[groupIndex]
 	target := candidate{site: p.Table.GetSite(current.Site), store: p.Table.GetStore(current.Site, current.Store)}
 	_, excludedIDs := listHeldDisks(target.site, target.store, listPlacements(stripe, p.Table), fragmentBytes)
 	diskIDs := make([]uint64, len(current.Fragments))
 	for i, fragment := range current.Fragments {
-		if disk := GetDisk(target.store, fragment.DiskId); !disk.GetFailed() && !disk.GetEvacuating() {
+		if keepsFragment(GetDisk(target.store, fragment.DiskId)) {
 			diskIDs[i] = fragment.DiskId
 		}
 	}

@@ -32,7 +32,7 @@ func ListFullStores(table *Table, stripe *pb.Stripe, groupIndex int, fragmentByt
 		for _, store := range listLegalStores(table, stripe, site, placements, groupIndex) {
 			usableCount := 0
 			for _, disk := range store.Disks {
-				if canStore(disk, 0) && disk.CapacityBytes >= fragmentBytes {
+				if isWorking(disk) && !disk.Slow && disk.CapacityBytes >= fragmentBytes {
 					usableCount++
 				}
 			}

@@ -37,7 +37,7 @@ func (p *pass) scheduleEvictions(job *job, groupIndex int) (isBlocked bool, err 
 	}
 	stores := placement.ListFullStores(p.table, job.stripe, groupIndex, job.fragmentBytes)
 	stores = slices.DeleteFunc(stores, func(full placement.FullStore) bool {
-		return p.hasFailedAt(full.Site.Name, full.Store.Name) ||
+		return p.hasFailedAt(full.Site.Name, full.Store.Name) || p.isExcluded(job, groupIndex, full.Site.Name) ||
 			p.evictionDepth > 0 && !p.evictingSites.mayMove(job.stripe.Groups[groupIndex].Site, full.Site.Name)
 	})
 	if slices.ContainsFunc(stores, placement.FullStore.IsRoomPending) {
@@ -92,18 +92,18 @@ func (p *pass) evictGroup(stripeID uint64, groupIndex int) (isBlocked bool, err 
 	if err != nil {
 		return false, err
 	}
-	isUnreadable := func(group *pb.Group) bool { return !p.table.IsReadable(group) }
-	if len(job.stripe.PendingGroups) > 0 || slices.ContainsFunc(job.stripe.Groups, isUnreadable) {
+	if len(job.stripe.PendingGroups) > 0 || job.unreadableCount > 0 {
 		return false, nil
 	}
 	sourceSite := job.stripe.Groups[groupIndex].Site
 	p.selectGroup(job, groupIndex)
 	planner := p.planner
-	planner.IsExcluded = func(site string) bool { return !p.evictingSites.mayMove(sourceSite, site) }
+	planner.IsExcluded = func(site string) bool {
+		return !p.evictingSites.mayMove(sourceSite, site) || p.isExcluded(job, groupIndex, site)
+	}
 	targets := planner.ListReplacements(job.stripe, groupIndex, job.fragmentBytes)
 	targets = slices.DeleteFunc(targets, func(target *pb.Group) bool {
-		return p.getStoreFailureCount(p.table.GetStore(target.Site, target.Store)) >= minReportedFailureCount ||
-			p.avoidsRemovedDisk(job, groupIndex, target)
+		return p.getStoreFailureCount(p.table.GetStore(target.Site, target.Store)) >= minReportedFailureCount
 	})
 	// Each scan goes one step deeper, so that no group moves for which a shorter chain exists.
 	if p.evictionDepth < min(p.scanCount-1, maxEvictionDepth) &&

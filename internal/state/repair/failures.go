@@ -124,9 +124,9 @@ func (p *pass) listFailingStores() (targets []*pb.Group) {
 	return targets
 }
 
-// obstacles describes one group of a scan that has no target, one whose repair fails repeatedly, and one that waits
-// for its collection's confirmation.
-type obstacles struct{ missingTarget, repeatedFailure, suspension string }
+// obstacles describes one group of a scan that has no target, one whose repair fails repeatedly, one that waits
+// for its collection's confirmation, and one that waits for the end of a pause.
+type obstacles struct{ missingTarget, repeatedFailure, suspension, pause string }
 
 // selectGroup prepares the planner for one group of job, which has no pending target.
 func (p *pass) selectGroup(job *job, groupIndex int) {
@@ -136,6 +136,10 @@ func (p *pass) selectGroup(job *job, groupIndex int) {
 		p.recordStoreFailure(failed[0])
 	}
 	p.planner.FailedTargets = append(p.listFailingStores(), failed...)
+	p.reportFailures(job, groupIndex, failed)
+}
+
+func (p *pass) reportFailures(job *job, groupIndex int, failed []*pb.Group) {
 	if len(failed) >= minReportedFailureCount && p.obstacles.repeatedFailure == "" {
 		last := failed[len(failed)-1]
 		p.obstacles.repeatedFailure = fmt.Sprintf("the repair of group %d of stripe %d has failed at least %d times, "+
@@ -156,8 +160,27 @@ func (p *pass) hasFailedLocally(job *job, groupIndex int) bool {
 
 func (p *pass) reportMissingTarget(job *job, groupIndex int) {
 	if p.obstacles.missingTarget == "" {
-		p.obstacles.missingTarget = placement.ExplainMissingTarget(p.table, job.stripe, groupIndex, job.fragmentBytes) +
+		getExclusion := func(site string) string { return string(p.getExclusion(job, groupIndex, site)) }
+		p.obstacles.missingTarget = placement.ExplainMissingTarget(p.table, job.stripe, groupIndex, job.fragmentBytes, getExclusion) +
 			"; add a site, disks or pledged bytes, or replace failed disks"
+	}
+}
+
+// reportPausedTarget reports whether a site could take a group that has no target, if it resumed repair.
+func (p *pass) reportPausedTarget(job *job, groupIndex int) bool {
+	planner := p.planner
+	planner.IsExcluded = func(site string) bool { return p.getExclusion(job, groupIndex, site) != exclusionPause }
+	targets := planner.ListReplacements(job.stripe, groupIndex, job.fragmentBytes)
+	if len(targets) > 0 {
+		p.reportPause(job, groupIndex, targets[0].Site)
+	}
+	return len(targets) > 0
+}
+
+func (p *pass) reportPause(job *job, groupIndex int, site string) {
+	if p.obstacles.pause == "" {
+		p.obstacles.pause = fmt.Sprintf("group %d of stripe %d waits for site %s, which has paused repair; "+
+			"its administrator can run 'fedstore site set %s --resume repair'", groupIndex, job.stripe.Id, site, site)
 	}
 }
 
@@ -175,6 +198,7 @@ func (s *Scheduler) ListWarnings() (warnings []*pb.Warning) {
 		first.missingTarget = cmp.Or(first.missingTarget, scan.reported.missingTarget)
 		first.repeatedFailure = cmp.Or(first.repeatedFailure, scan.reported.repeatedFailure)
 		first.suspension = cmp.Or(first.suspension, scan.reported.suspension)
+		first.pause = cmp.Or(first.pause, scan.reported.pause)
 	}
 	if first.missingTarget != "" {
 		warnings = append(warnings, &pb.Warning{Kind: "repair_without_target", Message: first.missingTarget})
@@ -184,6 +208,9 @@ func (s *Scheduler) ListWarnings() (warnings []*pb.Warning) {
 	}
 	if first.suspension != "" {
 		warnings = append(warnings, &pb.Warning{Kind: "repair_suspended", Message: first.suspension})
+	}
+	if first.pause != "" {
+		warnings = append(warnings, &pb.Warning{Kind: "repair_paused", Message: first.pause})
 	}
 	return warnings
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
 const (
@@ -34,10 +35,11 @@ func (p *pass) getSettings(site *pb.StorageSite) *pb.MaintenanceSettings {
 
 func (p *pass) isPaused(pauseEndNanos int64) bool { return p.nowNanos < pauseEndNanos }
 
-// isRepairPaused reports whether the stores of a site take no work of the scan being advanced. A stripe without margin
-// cannot wait.
-func (p *pass) isRepairPaused(siteName string) bool {
-	return p.level != priorityNoMargin && p.isPaused(p.getSettings(p.table.GetSite(siteName)).GetRepairPauseEndNs())
+// isRepairPaused reports whether the stores of a site take no work for job. A stripe without margin cannot wait, and
+// neither can the evictions that make room for it.
+func (p *pass) isRepairPaused(job *job, siteName string) bool {
+	return p.level != priorityNoMargin && job.unreadableCount < placement.ParityGroupCount &&
+		p.isPaused(p.getSettings(p.table.GetSite(siteName)).GetRepairPauseEndNs())
 }
 
 // getRateLimit returns the bytes per second that the scan being advanced may write at site, or 0 for any.

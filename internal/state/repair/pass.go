@@ -82,7 +82,7 @@ func newPass(input Input, random *rand.Rand) (*pass, error) {
 	if input.ListWithheldStores != nil {
 		for _, store := range input.ListWithheldStores(table) {
 			for _, disk := range store.Disks {
-				disk.Full = true // table is a private copy.
+				disk.Full, disk.Slow = true, true // table is a private copy. No group is evicted from a slow disk.
 			}
 		}
 	}
@@ -198,17 +198,9 @@ type job struct {
 	requiredRegions []string
 	// isSuspended is from Input.IsSuspended. keepsSites limits new groups to the stripe's current sites.
 	isSuspended, keepsSites bool
+	unreadableCount         int
 	// receiveBytes is what the target of a rebuild receives, or 0 for other work.
 	receiveBytes uint64
-}
-
-func (p *pass) isSitePermitted(job *job, target *pb.Group) bool {
-	if job.keepsSites && !slices.ContainsFunc(job.stripe.Groups, func(group *pb.Group) bool { return group.Site == target.Site }) {
-		return false
-	}
-	return !slices.ContainsFunc(job.requiredRegions, func(region string) bool {
-		return !p.table.IsInRegion(target.Site, job.stripe.CollectionId, region)
-	})
 }
 
 func (p *pass) loadJob(stripeID uint64) (*job, error) {
@@ -224,6 +216,11 @@ func (p *pass) loadJob(stripeID uint64) (*job, error) {
 		return nil, err
 	}
 	result := &job{stripe: stripe, fragmentBytes: fragmentBytes}
+	for _, group := range stripe.Groups {
+		if !p.table.IsReadable(group) {
+			result.unreadableCount++
+		}
+	}
 	if result.requiredRegions, err = p.restoredRegions.ListRegions(stripe); err != nil {
 		return nil, err
 	}
@@ -239,7 +236,7 @@ func (p *pass) loadJob(stripeID uint64) (*job, error) {
 
 // reservePlacement charges pending to the table and adds it to the job's proposal, unless it is illegal.
 func (p *pass) reservePlacement(job *job, pending *pb.GroupPlacement) bool {
-	if pending.Method != pb.RepairMethod_REPAIR_METHOD_LOCAL && !p.isSitePermitted(job, pending.Group) {
+	if pending.Method != pb.RepairMethod_REPAIR_METHOD_LOCAL && p.isExcluded(job, int(pending.GroupIndex), pending.Group.Site) {
 		return false
 	}
 	generation := job.stripe.Groups[pending.GroupIndex].Generation
@@ -280,15 +277,11 @@ func (p *pass) scheduleRebuilds(job *job, groupIndexes []int, margin int) (isBlo
 	for _, groupIndex := range groupIndexes {
 		job.keepsSites = job.isSuspended && (margin > 0 || slices.ContainsFunc(job.stripe.PendingGroups, isRebuild))
 		target, load := p.selectTarget(job, groupIndex)
-		if isDeferred, isWaiting := p.deferForRemovedDisk(job, groupIndex, target); isDeferred {
-			isBlocked = isBlocked || isWaiting
-			continue
-		}
 		isWaiting, err := p.scheduleRoom(job, groupIndex, target)
 		if err != nil {
 			return false, err
 		}
-		if isWaiting || target == nil || p.isRepairPaused(target.Site) {
+		if isWaiting || target == nil {
 			isBlocked = isBlocked || isWaiting
 			continue
 		}
@@ -369,10 +362,6 @@ func (p *pass) scheduleMoves(job *job, groupIndexes, limitedIndexes []int) (isBl
 			continue
 		}
 		target, _ := p.selectTarget(job, groupIndex)
-		if isDeferred, isWaiting := p.deferForRemovedDisk(job, groupIndex, target); isDeferred {
-			isBlocked = isBlocked || isWaiting
-			continue
-		}
 		isWaiting, err := p.scheduleRoom(job, groupIndex, target)
 		if err != nil {
 			return false, err
@@ -385,37 +374,42 @@ func (p *pass) scheduleMoves(job *job, groupIndexes, limitedIndexes []int) (isBl
 
 // scheduleRoom serves a group whose best target is nil or keeps failing, and reports whether it must wait for that.
 func (p *pass) scheduleRoom(job *job, groupIndex int, target *pb.Group) (isBlocked bool, _ error) {
-	if job.keepsSites && target == nil {
+	if job.keepsSites && target == nil && !p.reportPausedTarget(job, groupIndex) {
 		p.reportSuspension(job)
 	}
 	if job.keepsSites || target != nil && !p.hasFailedAt(target.Site, target.Store) {
 		return false, nil
 	}
-	if target == nil && p.scheduleExchange(job, groupIndex) {
+	if p.scheduleExchange(job, groupIndex) {
 		return true, nil
 	}
 	isBlocked, err := p.scheduleEvictions(job, groupIndex)
-	if target == nil && !isBlocked && p.evictionCursors != nil && len(job.stripe.PendingGroups) == 0 {
+	if target == nil && !isBlocked && p.evictionCursors != nil && len(job.stripe.PendingGroups) == 0 &&
+		!p.reportPausedTarget(job, groupIndex) {
 		p.reportMissingTarget(job, groupIndex)
 	}
 	return isBlocked, err
 }
 
-// scheduleExchange frees a site for a group with no legal target. A later scan uses that site.
+// scheduleExchange frees a site for a group with no working target. A later scan uses that site.
 func (p *pass) scheduleExchange(job *job, blockedIndex int) (isBlocked bool) {
 	if len(job.stripe.PendingGroups) > 0 {
 		return false
 	}
-	groupIndex, target := p.planner.PlanExchange(job.stripe, blockedIndex, job.fragmentBytes)
-	return target != nil && p.scheduleCopy(job, groupIndex, target)
+	isExcluded := func(groupIndex int, site string) bool { return p.isExcluded(job, groupIndex, site) }
+	groupIndex, target := p.planner.PlanExchange(job.stripe, blockedIndex, job.fragmentBytes, isExcluded)
+	if target == nil {
+		return false
+	}
+	p.reportFailures(job, groupIndex, p.history.visitGroup(p.level, job.stripe, groupIndex))
+	return p.scheduleCopy(job, groupIndex, target)
 }
 
 // scheduleDeparture is scheduleCopy, but has the owner regenerate a group that would wait long for the uplink of its site.
 func (p *pass) scheduleDeparture(job *job, groupIndex int, target *pb.Group) (isBlocked bool) {
 	source := p.table.GetSite(job.stripe.Groups[groupIndex].Site)
 	isLong := float64(p.countRemainingSiteBytes(source)) > float64(placement.GetMaxRepairRate(source))*maxCopyTime.Seconds()
-	if canSend(source) || !isLong || job.ownerSite == nil || !canSend(job.ownerSite) || target.Site == source.Name ||
-		p.isRepairPaused(target.Site) {
+	if canSend(source) || !isLong || job.ownerSite == nil || !canSend(job.ownerSite) || target.Site == source.Name {
 		return p.scheduleCopy(job, groupIndex, target)
 	}
 	if p.getReceiveLoad(p.table.GetSite(target.Site), p.table.GetStore(target.Site, target.Store)) >= 1 {
@@ -428,7 +422,7 @@ func (p *pass) scheduleDeparture(job *job, groupIndex int, target *pb.Group) (is
 }
 
 func (p *pass) scheduleCopy(job *job, groupIndex int, target *pb.Group) (isBlocked bool) {
-	if p.isRepairPaused(target.Site) {
+	if p.isRepairPaused(job, target.Site) {
 		return false
 	}
 	load := p.getReceiveLoad(p.table.GetSite(target.Site), p.table.GetStore(target.Site, target.Store))
@@ -442,14 +436,21 @@ func (p *pass) scheduleCopy(job *job, groupIndex int, target *pb.Group) (isBlock
 func (p *pass) scheduleLocalMoves(job *job, groupIndexes []int) (isBlocked bool) {
 	for _, groupIndex := range groupIndexes {
 		p.selectGroup(job, groupIndex)
-		isBlocked = p.scheduleLocalMove(job, groupIndex, p.planner.PlanLocalMove(job.stripe, groupIndex, job.fragmentBytes)) || isBlocked
+		target := p.planner.PlanLocalMove(job.stripe, groupIndex, job.fragmentBytes)
+		if target == nil {
+			target = p.planner.PlanLocalRebuild(job.stripe, groupIndex, job.fragmentBytes)
+		}
+		if target != nil && p.isRepairPaused(job, target.Site) {
+			p.reportPause(job, groupIndex, target.Site)
+		}
+		isBlocked = p.scheduleLocalMove(job, groupIndex, target) || isBlocked
 	}
 	return isBlocked
 }
 
 // scheduleLocalMove does nothing if target is nil.
 func (p *pass) scheduleLocalMove(job *job, groupIndex int, target *pb.Group) (isBlocked bool) {
-	if target == nil || p.isRepairPaused(target.Site) {
+	if target == nil || p.isRepairPaused(job, target.Site) {
 		return false
 	}
 	site, load := p.table.GetSite(target.Site), p.table.GetStore(target.Site, target.Store).LocalRepairs
@@ -471,9 +472,9 @@ func (p *pass) selectTarget(job *job, groupIndex int) (best *pb.Group, bestLoad 
 	for _, store := range p.table.GetSite(p.planner.OwnerSite).GetStores() {
 		p.candidateCounts[store.Id]++ // legal, but listed only if no partner is
 	}
-	// The planner lists only its most preferred sites, so it must know those that are not permitted.
+	// The planner lists only its most preferred sites, so it must know those that are excluded.
 	planner := p.planner
-	planner.IsExcluded = func(site string) bool { return !p.isSitePermitted(job, &pb.Group{Site: site}) }
+	planner.IsExcluded = func(site string) bool { return p.isExcluded(job, groupIndex, site) }
 	for _, target := range planner.ListReplacements(job.stripe, groupIndex, job.fragmentBytes) {
 		store := p.table.GetStore(target.Site, target.Store)
 		p.candidateCounts[store.Id]++
@@ -483,9 +484,6 @@ func (p *pass) selectTarget(job *job, groupIndex int) (best *pb.Group, bestLoad 
 		// A window that is full of far smaller groups empties much sooner than one that has a single group of this size.
 		if pendingBytes := store.RemoteRepairs.GetBytes(); pendingBytes < job.receiveBytes/2 && load > 0 {
 			load = min(load, float64(pendingBytes)/float64(job.receiveBytes)/minWindowGroupCount/p.windowFactor)
-		}
-		if p.isRepairPaused(target.Site) {
-			load = math.Inf(1)
 		}
 		if best == nil || load < bestLoad || load == bestLoad && load > 0 && excludedCount > bestCount {
 			best, bestLoad, bestCount = target, load, excludedCount

@@ -168,7 +168,7 @@ func (p *pass) moveToEmptierSite(job *job, group stripestate.IndexedGroup) (isBl
 	planner, groupBytes := p.planner, placement.GetGroupBytes(job.stripe.Groups[groupIndex], job.fragmentBytes)
 	planner.IsExcluded = func(site string) bool {
 		return site == planner.OwnerSite || !p.shouldMove(group.Site, p.table.GetSite(site), groupBytes) ||
-			!p.isSitePermitted(job, &pb.Group{Site: site}) || placement.HasRemovedFragment(p.table, job.stripe, groupIndex, site)
+			p.isExcluded(job, groupIndex, site)
 	}
 	for _, target := range planner.ListReplacements(job.stripe, groupIndex, job.fragmentBytes) {
 		site := p.table.GetSite(target.Site)

@@ -155,7 +155,7 @@ func TestPausedSiteTakesOnlyRepairsWithoutMargin(t *testing.T) {
 	f.setState(14, lost)
 	tasks, _ := f.runUntilIdle()
 	require.Empty(t, tasks)
-	require.Empty(t, f.scheduler.ListWarnings())
+	require.Equal(t, []string{"repair_paused"}, f.listWarningKinds())
 
 	f.setState(13, lost)
 	tasks, _ = f.runUntilIdle()

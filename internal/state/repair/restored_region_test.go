@@ -38,6 +38,9 @@ func TestRepairKeepsToARegionThatIsRepeatedAfterARestore(t *testing.T) {
 		f.setHolderState(f.getGroup(0), lost)
 		f.runRepairs(3)
 		require.Equal(t, len(steps) > 0, f.getGroup(0).Site == lostSite)
+		if len(steps) > 0 {
+			require.Contains(t, f.scheduler.ListWarnings()[0].Message, "is outside the region that the restored rules")
+		}
 	}
 }
 

@@ -1,4 +1,4 @@
-# A store that stays down leaves a lost group without a target (open)
+# A store that stays down leaves a lost group without a target
 
 **Found by** a tester (a model), on 359f116d.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The dead store's site may take only its former group, so repair needs an exchange. `listRestrictedSites` finds such sites by their failed disks, and a dead store's disks are not marked as failed.
 
-**Fix.** None has been attempted.
+**Fix.** A site is also restricted while a store with a fragment of the stripe is down. The exchange now plans each of its two moves at the one site that it needs, so no preferred site hides that.
 
-**Test.** `test/knownissues/hang/dead_store_leaves_lost_group_without_target.py`, which is expected to fail.
+**Cost.** A brief outage of such a store can cause one needless copy, for a stripe that has no other target.
+
+**Test.** `TestDeadStoreIsNoObstacleToAnExchange`.

@@ -1,4 +1,4 @@
-# A disk's removal blocks the local repair of another disk (open)
+# A disk's removal blocks the local repair of another disk
 
 **Found by** a tester (a model), on 359f116d.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `PlanLocalMove` needs spare disks for the failed and the evacuating fragment at once, and otherwise moves neither.
 
-**Fix.** None has been attempted.
+**Fix.** If the spare disks do not suffice for both, `PlanLocalRebuild` moves only the failed disk's fragment.
 
-**Test.** `test/knownissues/hang/disk_removal_blocks_local_repair_of_failed_disk.py`, which is expected to fail.
+**Cost.** That fragment is written twice if the group then leaves the store.
+
+**Test.** `TestSchedulerFindsEveryRepairOfAnExhaustiveSearch`.

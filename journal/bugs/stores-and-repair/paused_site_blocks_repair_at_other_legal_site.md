@@ -1,4 +1,4 @@
-# A paused site blocks a repair that another site could take (open)
+# A paused site blocks a repair that another site could take
 
 **Found by** a tester (a model), on 359f116d.
 
@@ -6,6 +6,17 @@
 
 **Cause.** `ListReplacements` keeps only the targets with the lowest penalty, which drops the owner's site. The scheduler applies pauses afterwards, and has no target left.
 
-**Fix.** None has been attempted.
+**Fix.** One function, `getExclusion`, holds every reason for which the scheduler avoids a site: a restored rule, a suspension, a removed disk and a pause.
+The searches for a target, an exchange and an eviction apply it before they rank the sites. If only a paused site could take the group, `status` warns with `repair_paused`.
 
-**Test.** `test/knownissues/hang/paused_site_blocks_repair_at_other_legal_site.py`, which is expected to fail.
+**The same mistake elsewhere.** A group on two failed disks of a paused site waited for its own store. A site with a removed disk ranked before a store with three failures,
+which was then never tried again, and no eviction was tried beside it. `repair_without_target` blamed "earlier fragments" at a site that a restored rule excludes.
+
+**Cost.** A pause can now cause evictions and exchanges at other sites, and a group with two failed disks crosses the link whole instead of waiting.
+
+**Changed tests.** `TestPausedSiteTakesOnlyRepairsWithoutMargin` required no warning during a pause, and now requires exactly `repair_paused`.
+`TestGroupOnTwoFailedDisksFetchesOneFragment` relied on this bug to hold a group at one paused site, and now pauses all.
+
+**Test.** `TestSchedulerFindsEveryRepairOfAnExhaustiveSearch` injects up to twelve faults into federations of five to seven sites. It then tries every placement, exchange and spare disk
+against the state machine's validation, and checks the warning. Of its 300 seeds, 65 failed before; none of 8,000 fails now. It does not search for evictions.
+`TestFailingTargetIsRetriedBesideASiteWithARemovedDisk` and `TestRepairKeepsToARegionThatIsRepeatedAfterARestore` have the other cases.

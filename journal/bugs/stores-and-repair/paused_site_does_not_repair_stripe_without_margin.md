@@ -1,4 +1,4 @@
-# A paused site does not repair a stripe without margin (open)
+# A paused site does not repair a stripe without margin
 
 **Found by** a tester (a model), on 359f116d.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `isRepairPaused` exempts by the scan's priority, not by the stripe's margin. A group that lacks one fragment is always in the scan `priorityLocal`.
 
-**Fix.** None has been attempted.
+**Fix.** The exemption counts the stripe's unreadable groups, in every scan.
 
-**Test.** `test/knownissues/hang/paused_site_does_not_repair_stripe_without_margin.py`, which is expected to fail.
+**Cost.** None beyond the documented writes.
+
+**Test.** `TestSchedulerFindsEveryRepairOfAnExhaustiveSearch`.

@@ -1,4 +1,4 @@
-# Repair evicts nothing from full disks (open)
+# Repair evicts nothing from full disks
 
 **Found by** a tester (a model), on 359f116d.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `ListFullStores` looks only at disks that can store, which a full disk cannot.
 
-**Fix.** None has been attempted.
+**Fix.** It counts every working disk that is not slow. The stores that a drain withholds are marked as slow in the scheduler's table, so that nothing is evicted from them.
 
-**Test.** `test/knownissues/hang/repair_does_not_evict_from_full_disks.py`, which is expected to fail.
+**Cost.** If other files fill the disks, repair may evict every group of the store without making room.
+
+**Test.** `TestGroupsAreEvictedFromFullDisks` and `TestNoGroupIsEvictedFromSlowDisksOrAPausedSite`.
