@@ -23,6 +23,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/pebbledb"
 	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/consensus/mirrorfs"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
@@ -185,7 +186,7 @@ func (s *Store) openDatabases() (err error) {
 	defer cache.Unref()
 	logOptions := s.makeDatabaseOptions(cache, logMemtableBytes, 1)
 	logOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	if s.log, err = openDatabase(logDirectory, logOptions); err != nil {
+	if s.log, err = pebbledb.OpenDatabase(logDirectory, logOptions); err != nil {
 		return err
 	}
 	if err := s.loadIdentity(); err != nil {
@@ -200,7 +201,7 @@ func (s *Store) openDatabases() (err error) {
 		options.Experimental.SpanPolicyFunc = newSpanPolicy(uint32(i), database.bulkKeyBytes)
 		options.EnsureDefaults()
 		s.stateOptions = options
-		if s.states[i], err = openDatabase(database.name, options); err != nil {
+		if s.states[i], err = pebbledb.OpenDatabase(database.name, options); err != nil {
 			return err
 		}
 	}

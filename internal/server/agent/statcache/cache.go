@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/pebbledb"
 )
 
 const (
@@ -137,7 +138,7 @@ func (c *Cache) createDatabase(failedDirectory string) (*Database, error) {
 		}
 		failures = append(failures, err)
 	}
-	return nil, errcode.New(errcode.Unavailable, "create a stat cache in one of %q: %w", c.stateDirectories, errors.Join(failures...))
+	return nil, errcode.New(errcode.Unavailable, "%w: create one in %q: %w", ErrFailed, c.stateDirectories, errors.Join(failures...))
 }
 
 func (c *Cache) openDatabase(directory string) (*Database, error) {
@@ -149,7 +150,7 @@ func (c *Cache) openDatabase(directory string) (*Database, error) {
 	}
 	database := &Database{lock: lock, directory: directory, logger: c.logger, failed: make(chan struct{})}
 	options := &pebble.Options{
-		FS:   &manifestFS{FS: c.fileSystem, recordError: database.recordError},
+		FS:   &manifestFS{FS: c.fileSystem, recordError: database.recordError, getFailure: database.GetFailure},
 		Lock: lock, DisableWAL: true, Logger: pebbleLogger{c.logger},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		CacheSize:          blockCacheSize, MemTableSize: memTableSize, MemTableStopWritesThreshold: maxMemTableCount,
@@ -160,7 +161,7 @@ func (c *Cache) openDatabase(directory string) (*Database, error) {
 		},
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	if database.db, err = pebble.Open(directory, options); err == nil && database.GetFailure() != nil {
+	if database.db, err = pebbledb.OpenDatabase(directory, options); err == nil && database.GetFailure() != nil {
 		err = errors.Join(ErrFailed, database.db.Close())
 	}
 	if err != nil {

@@ -4,9 +4,11 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -154,4 +156,47 @@ func TestFullDiskAtAnyOperationFailsOnlyTheDatabase(t *testing.T) {
 		}
 		hasFailed = operationCount.Load() >= failingOperation
 	}
+}
+
+// newFullFileSystem fails each write to a path that contains substring while isFull is set, and counts those failures.
+func newFullFileSystem(substring string, isFull *atomic.Bool, failureCount *atomic.Int64) vfs.FS {
+	return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && isFull.Load() && strings.Contains(operation.Path, substring) {
+			failureCount.Add(1)
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+}
+
+// The bubble fails the test if a goroutine of the database, which could start a compaction, outlives the failed open.
+func TestFailedOpenLeavesNoGoroutine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isFull atomic.Bool
+		var failureCount atomic.Int64
+		isFull.Store(true)
+		cache, err := openCache(newFullFileSystem("dbtmp", &isFull, &failureCount), []string{t.TempDir()}, logger)
+		require.NoError(t, err)
+		_, err = cache.Acquire()
+		require.ErrorIs(t, err, syscall.ENOSPC)
+		cache.Close()
+	})
+}
+
+func TestFailedFlushIsRepeatedAfterADelay(t *testing.T) {
+	const expectedFailureCount = 5
+	var isFull atomic.Bool
+	var failureCount atomic.Int64
+	cache, err := openCache(newFullFileSystem(".sst", &isFull, &failureCount), []string{t.TempDir()}, logger)
+	require.NoError(t, err)
+	defer cache.Close()
+	database, err := cache.Acquire()
+	require.NoError(t, err)
+	defer database.Release()
+	require.NoError(t, database.GetCollection(1).MarkReconciled(0))
+	isFull.Store(true)
+	start := time.Now()
+	database.StartFlush()
+	require.Eventually(t, func() bool { return failureCount.Load() >= expectedFailureCount }, time.Minute, time.Millisecond)
+	require.GreaterOrEqual(t, time.Since(start), (expectedFailureCount-1)*retryDelay)
 }

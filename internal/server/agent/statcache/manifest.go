@@ -3,9 +3,13 @@ package statcache
 import (
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// retryDelay precedes each new table of a failed Database. Pebble repeats a failed flush or compaction without a delay.
+const retryDelay = 20 * time.Millisecond
 
 // manifestFS keeps from Pebble the errors that it treats as fatal: those of its manifest, its marker
 // files and the syncs of its directory. They fail the Database instead. The manifest on disk stays a
@@ -13,6 +17,7 @@ import (
 type manifestFS struct {
 	vfs.FS
 	recordError func(error) error
+	getFailure  func() error
 	hasFailed   atomic.Bool
 }
 
@@ -30,6 +35,9 @@ func (f *manifestFS) isManifestFile(path string) bool {
 
 func (f *manifestFS) Create(path string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
 	if !f.isManifestFile(path) {
+		if f.getFailure() != nil && strings.HasSuffix(path, ".sst") {
+			time.Sleep(retryDelay)
+		}
 		return f.FS.Create(path, category)
 	}
 	f.runOperation(func() error {

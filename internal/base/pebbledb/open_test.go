@@ -1,4 +1,4 @@
-package raftstore
+package pebbledb
 
 import (
 	"encoding/binary"
@@ -16,7 +16,7 @@ import (
 func TestOpenDoesNotWaitForCompactionsButStartsThem(t *testing.T) {
 	t.Parallel()
 	fs := vfs.NewMem()
-	database, err := openDatabase("db", &pebble.Options{FS: fs, DisableWAL: true, DisableAutomaticCompactions: true})
+	database, err := OpenDatabase("db", &pebble.Options{FS: fs, DisableWAL: true, DisableAutomaticCompactions: true})
 	require.NoError(t, err)
 	for range 8 {
 		require.NoError(t, database.Set([]byte("key"), nil, pebble.NoSync))
@@ -33,7 +33,7 @@ func TestOpenDoesNotWaitForCompactionsButStartsThem(t *testing.T) {
 			t.Error("openDatabase waits for a compaction")
 		}
 	}}
-	database, err = openDatabase("db", &pebble.Options{FS: fs, DisableWAL: true, EventListener: blockTables})
+	database, err = OpenDatabase("db", &pebble.Options{FS: fs, DisableWAL: true, EventListener: blockTables})
 	close(opened)
 	require.NoError(t, err)
 	defer database.Close()
@@ -44,7 +44,7 @@ func TestOpenDoesNotWaitForCompactionsButStartsThem(t *testing.T) {
 func TestRefusedCompactionsStartLaterAndWithinTheLimit(t *testing.T) {
 	t.Parallel()
 	var runningCount atomic.Int64
-	database, err := openDatabase("db", &pebble.Options{
+	database, err := OpenDatabase("db", &pebble.Options{
 		FS: vfs.NewMem(), DisableWAL: true, MemTableSize: 64 << 10, LBaseMaxBytes: 16 << 10, L0CompactionThreshold: 1, L0StopWritesThreshold: 4,
 		TargetFileSizes: [7]int64{4 << 10},
 		EventListener: &pebble.EventListener{

@@ -1,4 +1,5 @@
-package raftstore
+// Package pebbledb opens Pebble databases.
+package pebbledb
 
 import (
 	"sync"
@@ -7,9 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// openDatabase is pebble.Open without its wait for the compactions that it starts, which can
-// rewrite gigabytes after a crash during a rescan.
-func openDatabase(directory string, options *pebble.Options) (*pebble.DB, error) {
+// OpenDatabase is pebble.Open without its wait for the compactions that it starts, which can
+// rewrite gigabytes after a crash during a rescan. After an error no compaction starts; with
+// Pebble's default scheduler one would, on the closed database, and panic.
+func OpenDatabase(directory string, options *pebble.Options) (*pebble.DB, error) {
 	scheduler := &compactionScheduler{}
 	options.Experimental.CompactionScheduler = scheduler
 	database, err := pebble.Open(directory, options)
