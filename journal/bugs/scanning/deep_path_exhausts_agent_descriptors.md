@@ -1,4 +1,4 @@
-# A deep path exhausts an agent's descriptors (open)
+# A deep path exhausts an agent's descriptors
 
 **Found by** a tester (a model), on 359f116d.
 
@@ -6,6 +6,8 @@
 
 **Cause.** For a path of 4,096 bytes or more, `openByComponent` keeps every ancestor open until it returns, and each worker of the scan does so.
 
-**Fix.** None has been attempted.
+**Fix.** A long path is opened with `openat2` in parts below 4,096 bytes, and each parent is closed once its child is open. Without `openat2` the parts are components.
 
-**Test.** `test/knownissues/hang/deep_path_exhausts_agent_descriptors.py`, which is expected to fail.
+**Cost.** None. A path of 8,192 bytes takes three opens instead of one for each component.
+
+**Tests.** `TestDeepPathHoldsNoDescriptorForEachAncestor`.

@@ -54,6 +54,26 @@ func TestPathLongerThanPathMax(t *testing.T) {
 	directory.Close()
 }
 
+// The kernel assigns the lowest free descriptor, so a result of at least depth shows that every ancestor was open.
+func TestDeepPathHoldsNoDescriptorForEachAncestor(t *testing.T) {
+	const depth = 200
+	path := t.TempDir()
+	writableRoot, err := os.OpenRoot(path)
+	require.NoError(t, err)
+	defer writableRoot.Close()
+	deepPath := strings.Repeat(strings.Repeat("d", 39)+"/", depth) + "last"
+	require.NoError(t, writableRoot.MkdirAll(deepPath, 0o755))
+	root, err := openAbsolute(path)
+	require.NoError(t, err)
+	defer root.Close()
+	for _, openPath := range []func(int, string, int) (int, error){openBeneath, openByComponent} {
+		descriptor, err := openPath(root.descriptor, deepPath, directoryFlags)
+		require.NoError(t, err)
+		require.NoError(t, unix.Close(descriptor))
+		require.Less(t, descriptor, depth)
+	}
+}
+
 func TestMountPointDetection(t *testing.T) {
 	for path, expected := range map[string]bool{"/proc": true, t.TempDir(): false} {
 		directory, err := openAbsolute(path)

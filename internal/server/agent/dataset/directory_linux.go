@@ -189,28 +189,50 @@ func (f File) Close() error { return unix.Close(int(f)) }
 
 func openBeneath(directory int, path string, flags int) (int, error) {
 	flags |= unix.O_NOFOLLOW | unix.O_CLOEXEC
-	if !hasOpenat2() || len(path) >= unix.PathMax {
+	if !hasOpenat2() {
 		return openByComponent(directory, path, flags)
 	}
-	how := unix.OpenHow{Flags: uint64(flags), Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS}
-	return retryInterrupted(func() (int, error) { return unix.Openat2(directory, path, &how) })
+	findEnd := func(path string) int {
+		if len(path) < unix.PathMax {
+			return -1
+		}
+		return strings.LastIndexByte(path[:unix.PathMax], '/')
+	}
+	return openInParts(directory, path, flags, findEnd, func(parent int, part string, flags int) (int, error) {
+		return unix.Openat2(parent, part, &unix.OpenHow{Flags: uint64(flags), Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS})
+	})
 }
 
 // openByComponent gives the result of openat2 with one openat per component.
 func openByComponent(directory int, path string, flags int) (int, error) {
-	name, rest, hasRest := strings.Cut(path, "/")
-	if name == ".." || name == "" {
-		return -1, unix.EXDEV
+	findEnd := func(path string) int { return strings.IndexByte(path, '/') }
+	return openInParts(directory, path, flags, findEnd, func(parent int, name string, flags int) (int, error) {
+		if name == ".." || name == "" {
+			return -1, unix.EXDEV
+		}
+		return unix.Openat(parent, name, flags, 0)
+	})
+}
+
+// openInParts holds at most two descriptors at any depth. findEnd returns the index of the slash that ends the first
+// part of its argument, or -1 if that is the last part.
+func openInParts(
+	directory int, path string, flags int, findEnd func(path string) int, openPart func(parent int, part string, flags int) (int, error),
+) (int, error) {
+	for parent := directory; ; {
+		part, partFlags, endIndex := path, flags, findEnd(path)
+		if endIndex >= 0 {
+			part, path, partFlags = path[:endIndex], path[endIndex+1:], directoryFlags|unix.O_NOFOLLOW|unix.O_CLOEXEC
+		}
+		child, err := retryInterrupted(func() (int, error) { return openPart(parent, part, partFlags) })
+		if parent != directory {
+			_ = unix.Close(parent)
+		}
+		if err != nil || endIndex < 0 {
+			return child, err
+		}
+		parent = child
 	}
-	if !hasRest {
-		return retryInterrupted(func() (int, error) { return unix.Openat(directory, name, flags, 0) })
-	}
-	child, err := openByComponent(directory, name, directoryFlags|unix.O_NOFOLLOW|unix.O_CLOEXEC)
-	if err != nil {
-		return -1, err
-	}
-	defer unix.Close(child)
-	return openByComponent(child, rest, flags)
 }
 
 func retryInterrupted(call func() (int, error)) (int, error) {
