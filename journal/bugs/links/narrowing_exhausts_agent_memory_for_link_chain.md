@@ -1,4 +1,4 @@
-# A narrowing exhausts an agent's memory for one chain of links (open)
+# A narrowing exhausts an agent's memory for one chain of links
 
 **Found by** a tester (a model), on 359f116d.
 
@@ -6,6 +6,10 @@
 
 **Cause.** Once a link with several versions recurs, `SavedTree.listChains` stops pruning, and enumerates all 2^25 combinations.
 
-**Fix.** None has been attempted.
+**Fix.** The search always prunes. What follows a state depends only on the versions of the links that recur, and near the limit of 40 on the hop count, so those join the key of the visited set.
+The search restarts when it finds another such link. It stays exponential in the number of recurring links alone, so it fails, and names them, beyond 65,536 chains and 80 for each version.
 
-**Test.** `test/knownissues/hang/narrowing_exhausts_agent_memory_for_link_chain.py`, which is expected to fail.
+**Cost.** A chain that passes twice through each of about 16 links with two saved versions cannot be narrowed before a prune.
+
+**Tests.** `TestChainThatMeetsAVersionedLinkTwiceIsNotSearchedExponentially`, `TestChainAtTheHopLimitIsNotSearchedExponentially`, `TestChainSearchFailsByNameBeyondItsLimit`, and
+`TestChainSearchFindsTheEndsOfEveryCombinationOfVersions`, which compares 1,000 random trees with an exhaustive search.

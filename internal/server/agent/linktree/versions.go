@@ -2,11 +2,9 @@ package linktree
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -118,60 +116,6 @@ func (t *SavedTree) ScanLinks(_ context.Context, subtrees map[string]scan.Scope,
 // ResolveLinks follows the links at paths through every combination of the versions of the entries in their chains.
 func (t *SavedTree) ResolveLinks(ctx context.Context, paths []string) ([]ResolvedLink, error) {
 	return t.resolveConcurrently(ctx, paths, t.listChains)
-}
-
-// chainState is a path of a chain with the components that remain to be resolved.
-type chainState struct{ path, suffix string }
-
-// nodeChoice is a path of a chain with the versions that remain to be followed.
-type nodeChoice struct {
-	chainState
-	nodes       []symlink.Node
-	hasVersions bool
-}
-
-// listChains is a depth-first search, in which each resolution uses the first node of every choice. It visits each
-// state once, unless what follows a state may depend on the chain before it: on a link that recurs with another suffix,
-// or on the hop count.
-func (t *SavedTree) listChains(ctx context.Context, linkPath string) (chains []ResolvedLink, err error) {
-	var choices []nodeChoice
-	isVisited, canPrune := map[chainState]bool{}, true
-	tree := symlink.Tree{Root: string(t.collection.Root), GetNode: func(path string, remaining []string) (symlink.Node, error) {
-		state := chainState{path, strings.Join(remaining, "/")}
-		index := slices.IndexFunc(choices, func(choice nodeChoice) bool { return choice.path == path })
-		if index < 0 {
-			var nodes []symlink.Node
-			switch nodes, err = t.listNodes(ctx, path); {
-			case err != nil:
-				return symlink.Node{}, err
-			// The protect that saved a link has indexed the other links of its chain. Otherwise path may be a new link.
-			case len(nodes) == 0 && t.LinksByPath[linkPath] == nil && slices.Contains(remaining, ".."):
-				return symlink.Node{}, symlink.ErrDangling
-			case len(nodes) == 0:
-				return directoryNode, nil
-			case canPrune && len(nodes) > 1 && isVisited[state]:
-				return symlink.Node{Type: pb.EntryType_ENTRY_TYPE_SYMLINK}, nil // An unknown target ends the chain.
-			}
-			index, choices, isVisited[state] = len(choices), append(choices, nodeChoice{state, nodes, len(nodes) > 1}), true
-		}
-		canPrune = canPrune && (!choices[index].hasVersions || choices[index].chainState == state)
-		return choices[index].nodes[0], nil
-	}}
-	for ctx.Err() == nil && err == nil {
-		t.WorkCount.Add(1)
-		if chain := resolveLink(tree, linkPath); len(chain.ListTargets()) > 0 {
-			chains, canPrune = append(chains, chain), canPrune && len(chain.ListTargets()) < symlink.MaxHopCount-1
-		}
-		for len(choices) > 0 && len(choices[len(choices)-1].nodes) == 1 {
-			choices = choices[:len(choices)-1]
-		}
-		if len(choices) == 0 {
-			break
-		}
-		last := &choices[len(choices)-1]
-		last.nodes = last.nodes[1:]
-	}
-	return chains, cmp.Or(err, ctx.Err())
 }
 
 // listNodes returns the links that path has been, and directoryNode if it has been a directory.
