@@ -8,10 +8,12 @@ import (
 	"syscall"
 
 	"github.com/fedstore/fedstore/internal/base/gcpacing"
+	"github.com/fedstore/fedstore/internal/base/threadlimit"
 	"github.com/fedstore/fedstore/internal/cli"
 )
 
 func main() {
+	threadlimit.LimitProcessors()
 	gcpacing.Start()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.

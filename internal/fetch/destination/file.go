@@ -13,6 +13,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/threadlimit"
 	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/format/content"
 )
@@ -24,6 +25,9 @@ const (
 	// writebackBlockCount is the number of written blocks after which their writeback starts.
 	writebackBlockCount = 32
 )
+
+// writeGate bounds the threads of the process that write blocks.
+var writeGate = threadlimit.NewGate()
 
 // ErrResumeMismatch is returned by Commit when a resumed file fails verification. The partial file
 // has been removed, and the File accepts all blocks again.
@@ -90,6 +94,8 @@ func (f *File) classifyError(err error) error {
 
 // WriteBlock writes one verified block. In a file of several blocks, one of zeros becomes a hole.
 func (f *File) WriteBlock(blockIndex uint64, data []byte) error {
+	writeGate.AcquireSlot()
+	defer writeGate.ReleaseSlot()
 	defer f.releaseExcessDescriptors()
 	return f.writeContent(blockIndex, data)
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/fedstore/fedstore/internal/base/threadlimit"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
 	"github.com/fedstore/fedstore/internal/fetch/descriptors"
@@ -207,7 +208,7 @@ func (s *syncer) syncBatch(batch []*syncItem) {
 	}
 	var covered []*syncItem
 	var fsyncs errgroup.Group
-	fsyncs.SetLimit(min(maxFsyncCount, descriptors.MaxDirectoryCount))
+	fsyncs.SetLimit(min(maxFsyncCount, descriptors.MaxDirectoryCount, threadlimit.GetBlockingCount()))
 	for _, item := range batch {
 		if isLarge && s.trustsSyncfs && item.device == getDevice(s.top.info) || batchErr != nil {
 			covered = append(covered, item)
