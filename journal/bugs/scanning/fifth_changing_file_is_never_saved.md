@@ -1,4 +1,4 @@
-# The fifth large file that keeps changing is never saved (open)
+# The fifth large file that keeps changing is never saved
 
 **Found by** a tester (a model), on 359f116d.
 
@@ -6,6 +6,10 @@
 
 **Cause.** A stage keeps its captures in memory, up to `maxCapturedBytes`, 256 MiB. The next stage spends that on the same files.
 
-**Fix.** None has been attempted.
+**Fix.** The 256 MiB belong to the agent, and further captures go to an unlinked file in a state directory. Its key stays in memory, so that the disk keeps no content.
+A stage reads at most 128 MiB at a time, and waits for that memory before it takes the lease, which blocks the writer.
+Releasing each capture after its upload was rejected: the scan would wait for the uploads, which begin only after it.
 
-**Test.** `test/knownissues/hang/fifth_changing_file_is_never_saved.py`, which is expected to fail.
+**Cost.** The spools may take half of the disk's free space until their stages end. Beyond that a file is missing, as before. The 128 MiB are for each running scan.
+
+**Tests.** `TestCapturesBeyondTheMemoryBudgetAreSpooled`.

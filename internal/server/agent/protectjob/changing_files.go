@@ -1,7 +1,6 @@
 package protectjob
 
 import (
-	"bytes"
 	"context"
 	"maps"
 	"sync"
@@ -55,14 +54,15 @@ type changingFiles struct {
 }
 
 // beginStage returns the state of a stage that captures the known files.
-func (c *changingPaths) beginStage(source content.Source, unleased *unleasedPaths) *changingFiles {
+func (c *changingPaths) beginStage(source content.Source, unleased *unleasedPaths, budget *scan.CaptureBudget) *changingFiles {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var unleasedSet map[string]bool
 	if unleased != nil {
 		unleasedSet = maps.Clone(unleased.paths)
 	}
-	return &changingFiles{known: c, unleased: unleased, captures: scan.NewCaptures(maps.Clone(c.paths), unleasedSet), source: source}
+	captures := scan.NewCaptures(budget, maps.Clone(c.paths), unleasedSet)
+	return &changingFiles{known: c, unleased: unleased, captures: captures, source: source}
 }
 
 // addPath makes the following stages capture the file at path.
@@ -96,7 +96,7 @@ func (f *changingFiles) needsAnotherStage() bool {
 func (f *changingFiles) OpenFile(ctx context.Context, file *pb.FileVersion) (content.BlockReader, error) {
 	if file.Type == pb.EntryType_ENTRY_TYPE_FILE && len(file.Hash) == content.HashSize {
 		if data, isCaptured := f.captures.FindContent(content.Hash(file.Hash)); isCaptured {
-			return originals.NewPlainReader(ctx, file, bytes.NewReader(data))
+			return originals.NewPlainReader(ctx, file, data)
 		}
 	}
 	return f.source.OpenFile(ctx, file)

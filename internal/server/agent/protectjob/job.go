@@ -21,6 +21,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/agent/originals"
 	"github.com/fedstore/fedstore/internal/server/agent/protect"
 	"github.com/fedstore/fedstore/internal/server/agent/regions"
+	"github.com/fedstore/fedstore/internal/server/agent/scan"
 	"github.com/fedstore/fedstore/internal/server/node"
 )
 
@@ -34,6 +35,8 @@ type Service struct {
 	originals *originals.Service
 	regions   *regions.Service
 	runtime   *node.Runtime
+	// captures is shared by all protects.
+	captures *scan.CaptureBudget
 	// locks has a *collectionLocks by collection name.
 	locks sync.Map
 }
@@ -50,7 +53,8 @@ type collectionLocks struct {
 func NewService(reads *originals.Service, policies *regions.Service) *Service {
 	return &Service{
 		registry: reads.Registry, indexer: reads.Indexer, originals: reads, regions: policies,
-		runtime: reads.Registry.Runtime,
+		runtime:  reads.Registry.Runtime,
+		captures: scan.NewCaptureBudget(reads.Registry.Runtime.Config.StateDirectories),
 	}
 }
 

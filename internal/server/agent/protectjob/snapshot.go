@@ -133,7 +133,8 @@ func (w *snapshotWriter) openStage(ctx context.Context) (*pb.OpenStageResponse, 
 func (w *snapshotWriter) writeStage(
 	ctx context.Context, stage *pb.OpenStageResponse, observeUnsaved func(*pb.FileVersion),
 ) error {
-	changing := w.service.getLocks(w.target.Collection.Name).changingPaths.beginStage(w.source, w.unleased)
+	changing := w.service.getLocks(w.target.Collection.Name).changingPaths.beginStage(w.source, w.unleased, w.service.captures)
+	defer changing.captures.ReleaseContent()
 	w.target.changing = changing
 	w.source.ReportRewrite = func(file *pb.FileVersion) { changing.addPath(string(file.Path)) }
 	mayRepeat := func() bool { return w.captureAttemptCount < maxCaptureAttemptCount && changing.needsAnotherStage() }

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/fedstore/fedstore/internal/base/bufferpool"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
@@ -19,9 +21,10 @@ import (
 )
 
 const (
-	// maxCapturedSize is the size in bytes up to which a file can be captured, and maxCapturedBytes bounds their sum.
-	maxCapturedSize  = 64 << 20
-	maxCapturedBytes = 256 << 20
+	// maxCapturedSize is the size in bytes up to which a file can be captured.
+	maxCapturedSize = 64 << 20
+	// maxReadingBytes bounds the files of one Captures that are being read and hashed.
+	maxReadingBytes = 2 * maxCapturedSize
 	// maxCaptureAge is the time after its last change from which a file is read like any other.
 	maxCaptureAge = time.Hour
 	// A capture waits for up to leaseTimeout until the file's writer has closed it.
@@ -36,19 +39,21 @@ const (
 type Captures struct {
 	// paths and unleasedPaths are immutable.
 	paths, unleasedPaths map[string]bool
+	reading              *semaphore.Weighted
+	store                captureStore
 
 	mutex         sync.Mutex
-	contentByHash map[content.Hash][]byte
-	byteCount     uint64
+	contentByHash map[content.Hash]io.ReaderAt
 	// unstablePaths has the files that have been read without a lease.
 	unstablePaths map[string]bool
 }
 
 // NewCaptures returns Captures for the files at paths. Those of unleasedPaths are also captured if they get no lease. The
-// caller must not change either afterwards.
-func NewCaptures(paths, unleasedPaths map[string]bool) *Captures {
+// caller must not change either afterwards, and must call ReleaseContent.
+func NewCaptures(budget *CaptureBudget, paths, unleasedPaths map[string]bool) *Captures {
 	return &Captures{
-		paths: paths, unleasedPaths: unleasedPaths, contentByHash: map[content.Hash][]byte{}, unstablePaths: map[string]bool{},
+		paths: paths, unleasedPaths: unleasedPaths, contentByHash: map[content.Hash]io.ReaderAt{}, unstablePaths: map[string]bool{},
+		reading: semaphore.NewWeighted(maxReadingBytes), store: captureStore{budget: budget},
 	}
 }
 
@@ -72,27 +77,43 @@ func (c *Captures) HasPath(path string) bool {
 }
 
 // FindContent returns the captured bytes with hash.
-func (c *Captures) FindContent(hash content.Hash) (data []byte, isFound bool) {
+func (c *Captures) FindContent(hash content.Hash) (data io.ReaderAt, isFound bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	data, isFound = c.contentByHash[hash]
 	return data, isFound
 }
 
-func (c *Captures) reserveBytes(size uint64) bool {
+// ReleaseContent follows the last read of a result of FindContent.
+func (c *Captures) ReleaseContent() {
+	c.store.closeStore()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.byteCount+size > maxCapturedBytes {
-		return false
-	}
-	c.byteCount += size
-	return true
+	clear(c.contentByHash)
 }
 
-func (c *Captures) discardData(data []byte) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.byteCount -= uint64(len(data))
+// readReservation is the part of maxReadingBytes that one capture holds.
+type readReservation struct {
+	reading *semaphore.Weighted
+	size    int64
+}
+
+// reserveBytes waits for room for the present size of the file.
+func (r *readReservation) reserveBytes(ctx context.Context, descriptor dataset.File) error {
+	r.releaseBytes()
+	stat, err := descriptor.GetFreshStat()
+	if err != nil || !CanCapture(stat) {
+		return err
+	}
+	if err = r.reading.Acquire(ctx, int64(stat.Size)); err == nil {
+		r.size = int64(stat.Size)
+	}
+	return err
+}
+
+func (r *readReservation) releaseBytes() {
+	r.reading.Release(r.size)
+	r.size = 0
 }
 
 func (s *scanner) shouldCapture(path string, stat dataset.Stat) bool {
@@ -109,9 +130,14 @@ func CanCapture(stat dataset.Stat) bool {
 func (e *examiner) captureFile(
 	ctx context.Context, path string, descriptor dataset.File, options content.HashOptions,
 ) (*statcache.Record, error) {
-	stat, data, err := e.readUnderLease(ctx, descriptor)
+	reservation := &readReservation{reading: e.Captures.reading}
+	defer reservation.releaseBytes()
+	stat, data, err := e.readUnderLease(ctx, descriptor, reservation)
 	isUnstable := data == nil && err == nil && e.Captures.unleasedPaths[path]
 	if isUnstable {
+		if err := reservation.reserveBytes(ctx, descriptor); err != nil {
+			return nil, err
+		}
 		stat, data, err = e.readWithoutLease(ctx, descriptor)
 	}
 	if data == nil || err != nil {
@@ -127,20 +153,33 @@ func (e *examiner) captureFile(
 	if record.Hash, err = content.HashFile(ctx, bytes.NewReader(data), stat.Size, options); err != nil {
 		return nil, err
 	}
+	stored := e.Captures.store.addContent(data)
+	if stored == nil {
+		return nil, nil
+	}
 	e.Captures.mutex.Lock()
 	defer e.Captures.mutex.Unlock()
-	if e.Captures.contentByHash[record.Hash] = data; isUnstable {
+	if e.Captures.contentByHash[record.Hash] = stored; isUnstable {
 		e.Captures.unstablePaths[path] = true
 	}
 	return record, nil
 }
 
 // readUnderLease returns nil data if it gets no lease, or if the file is too large.
-func (e *examiner) readUnderLease(ctx context.Context, descriptor dataset.File) (stat dataset.Stat, data []byte, err error) {
+func (e *examiner) readUnderLease(
+	ctx context.Context, descriptor dataset.File, reservation *readReservation,
+) (stat dataset.Stat, data []byte, err error) {
 	deadline := time.Now().Add(leaseTimeout)
 	for range timing.Repeat(ctx, leasePollInterval, timing.FixedDelay, timing.Immediately) {
+		// The wait for memory precedes the lease, which blocks the writer.
+		waitStart := time.Now()
+		if err := reservation.reserveBytes(ctx, descriptor); err != nil {
+			return stat, nil, err
+		}
+		deadline = deadline.Add(time.Since(waitStart))
 		release, isBusy := e.directory.AcquireLease(descriptor)
 		if release == nil && isBusy && time.Now().Before(deadline) {
+			reservation.releaseBytes()
 			continue
 		} else if release == nil {
 			return stat, nil, nil
@@ -148,7 +187,6 @@ func (e *examiner) readUnderLease(ctx context.Context, descriptor dataset.File) 
 		stat, data, err = e.readWholeFile(ctx, descriptor)
 		isAtomic := data == nil || err != nil || !e.directory.LeaseMissesMappings() || e.isStillCurrent(descriptor, stat, data)
 		if wasHeld := release(); !wasHeld || !isAtomic {
-			e.Captures.discardData(data)
 			return stat, nil, nil
 		}
 		return stat, data, err
@@ -179,10 +217,8 @@ func (e *examiner) isStillCurrent(descriptor dataset.File, stat dataset.Stat, da
 // data if the file is too large, or has shrunk during every read.
 func (e *examiner) readWithoutLease(ctx context.Context, descriptor dataset.File) (stat dataset.Stat, data []byte, _ error) {
 	for range maxUnleasedReadCount {
-		e.Captures.discardData(data)
 		var err error
 		if stat, data, err = e.readWholeFile(ctx, descriptor); errors.Is(err, io.EOF) {
-			e.Captures.discardData(data)
 			data = nil
 			continue
 		} else if data == nil || err != nil {
@@ -195,10 +231,10 @@ func (e *examiner) readWithoutLease(ctx context.Context, descriptor dataset.File
 	return stat, data, nil
 }
 
-// readWholeFile returns nil data if the file is too large. data counts against maxCapturedBytes.
+// readWholeFile returns nil data if the file is too large.
 func (e *examiner) readWholeFile(ctx context.Context, descriptor dataset.File) (stat dataset.Stat, data []byte, err error) {
 	stat, err = descriptor.GetFreshStat()
-	if err != nil || !CanCapture(stat) || !e.Captures.reserveBytes(stat.Size) {
+	if err != nil || !CanCapture(stat) {
 		return stat, nil, err
 	}
 	data = make([]byte, stat.Size)

@@ -18,7 +18,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/timing"
 )
 
-func newProtectJob() Job { return Job{Captures: NewCaptures(nil, nil)} }
+func newProtectJob() Job { return Job{Captures: NewCaptures(NewCaptureBudget(nil), nil, nil)} }
 
 func TestProtectWaitsForAWriterThatPauses(t *testing.T) {
 	for _, flags := range []int{os.O_WRONLY, os.O_WRONLY | os.O_TRUNC} {
@@ -63,7 +63,7 @@ func TestCaptureOfAMappedFileOnOverlayfsIsUnstable(t *testing.T) {
 	t.Cleanup(func() { _ = syscall.Unmount(f.root, syscall.MNT_DETACH) })
 	f.writeFile("mapped", 1, 10)
 	paths := map[string]bool{"mapped": true}
-	job := Job{Captures: NewCaptures(nil, paths)}
+	job := Job{Captures: NewCaptures(NewCaptureBudget(nil), nil, paths)}
 	require.NoError(t, f.runScan(job))
 	require.Empty(t, job.Captures.ListUnstablePaths())
 
