@@ -20,33 +20,50 @@ const (
 	// maxHeldBytes bounds the requests that run or wait, and maxHeldBytesPerUser those of one user.
 	maxHeldBytes        = 256 << 20
 	maxHeldBytesPerUser = 64 << 20
+	// maxHeldAgentBytes and maxHeldBytesPerAgent are the same for agents. One has up to about 3 MiB in each open commit.
+	maxHeldAgentBytes    = 256 << 20
+	maxHeldBytesPerAgent = 128 << 20
 )
 
-// requestBudget bounds the encoded size of the users' requests that a node holds. Nodes and agents are exempt:
-// they bound their own concurrency, and the call of a user may wait for theirs.
+// requestBudget bounds the encoded size of the requests of users and agents that a node holds. Other nodes are exempt,
+// because they forward requests that have been charged.
 type requestBudget struct {
-	running *semaphore.Weighted
+	// running has only the requests of users. A user's call may wait for an agent's, and that for another of the agent.
+	running       *semaphore.Weighted
+	users, agents heldRequests
+}
 
-	mutex           sync.Mutex
-	heldBytes       int64
-	heldBytesByUser map[owner]int64
+// heldRequests counts the bytes of one kind of caller.
+type heldRequests struct {
+	kindName                    string
+	maxBytes, maxBytesPerSender int64
+
+	mutex         sync.Mutex
+	totalBytes    int64
+	bytesBySender map[owner]int64
 }
 
 func newRequestBudget(maxRunningBytes int64) *requestBudget {
-	return &requestBudget{running: semaphore.NewWeighted(maxRunningBytes), heldBytesByUser: map[owner]int64{}}
+	return &requestBudget{
+		running: semaphore.NewWeighted(maxRunningBytes),
+		users:   heldRequests{kindName: "user", maxBytes: maxHeldBytes, maxBytesPerSender: maxHeldBytesPerUser, bytesBySender: map[owner]int64{}},
+		agents: heldRequests{
+			kindName: "agent", maxBytes: maxHeldAgentBytes, maxBytesPerSender: maxHeldBytesPerAgent, bytesBySender: map[owner]int64{},
+		},
+	}
 }
 
-// addHeldBytes returns false, and changes nothing, if the result would exceed a limit.
-func (b *requestBudget) addHeldBytes(user owner, sizeBytes int64) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.heldBytes+sizeBytes > maxHeldBytes || b.heldBytesByUser[user]+sizeBytes > maxHeldBytesPerUser {
+// addBytes returns false, and changes nothing, if the result would exceed a limit.
+func (h *heldRequests) addBytes(sender owner, sizeBytes int64) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.totalBytes+sizeBytes > h.maxBytes || h.bytesBySender[sender]+sizeBytes > h.maxBytesPerSender {
 		return false
 	}
-	b.heldBytes += sizeBytes
-	b.heldBytesByUser[user] += sizeBytes
-	if b.heldBytesByUser[user] == 0 {
-		delete(b.heldBytesByUser, user)
+	h.totalBytes += sizeBytes
+	h.bytesBySender[sender] += sizeBytes
+	if h.bytesBySender[sender] == 0 {
+		delete(h.bytesBySender, sender)
 	}
 	return true
 }
@@ -54,24 +71,31 @@ func (b *requestBudget) addHeldBytes(user owner, sizeBytes int64) bool {
 // admitRequest waits until the request of sender may run. The caller must call release when its handler has returned.
 func (b *requestBudget) admitRequest(ctx context.Context, sender owner, request any) (release func(), _ error) {
 	var sizeBytes int64
-	if message, isMessage := request.(proto.Message); isMessage && sender.kind == kindUser {
+	if message, isMessage := request.(proto.Message); isMessage && (sender.kind == kindUser || sender.kind == kindAgent) {
 		sizeBytes = int64(proto.Size(message))
 	}
 	if sizeBytes < minBudgetedBytes {
 		return func() {}, nil
 	}
-	if !b.addHeldBytes(sender, sizeBytes) {
+	held := &b.users
+	if sender.kind == kindAgent {
+		held = &b.agents
+	}
+	if !held.addBytes(sender, sizeBytes) {
 		return nil, errcode.New(errcode.Unavailable,
-			"the node is at its limit for open requests: %d MiB of one user, or %d MiB of all",
-			maxHeldBytesPerUser>>20, maxHeldBytes>>20)
+			"the node is at its limit for open requests: %d MiB of one %s, or %d MiB of all",
+			held.maxBytesPerSender>>20, held.kindName, held.maxBytes>>20)
+	}
+	if sender.kind == kindAgent {
+		return func() { held.addBytes(sender, -sizeBytes) }, nil
 	}
 	if err := b.running.Acquire(ctx, sizeBytes); err != nil {
-		b.addHeldBytes(sender, -sizeBytes)
+		held.addBytes(sender, -sizeBytes)
 		return nil, errcode.New(errcode.Unavailable, "wait for other large requests: %w", err)
 	}
 	return func() {
 		b.running.Release(sizeBytes)
-		b.addHeldBytes(sender, -sizeBytes)
+		held.addBytes(sender, -sizeBytes)
 	}, nil
 }
 

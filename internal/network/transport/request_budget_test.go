@@ -65,3 +65,34 @@ func TestLargeRequestsOfAUserRunWaitOrAreRefused(t *testing.T) {
 	}
 	require.NoError(t, sendRequest(requestBytes))
 }
+
+func TestLargeRequestsOfAnAgentAreRefusedBeyondItsBudget(t *testing.T) {
+	t.Parallel()
+	const requestBytes, runningCount = 15 << 20, 8
+	federation := transporttest.NewFederation(t, "site01", "site02")
+	service := &blockingService{unblocked: make(chan struct{})}
+	server := startEchoServer(federation, storeNode, func(s *transporttest.Server) { pb.RegisterRaftServer(s, service) })
+	connection, err := federation.NewDialer(agentNode).GetConnection(server.Target, "")
+	require.NoError(t, err)
+	sendRequest := func(sizeBytes int) error {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		_, err := pb.NewRaftClient(connection).ReportVoterSet(ctx, &pb.RaftVoterSetReport{HistorySecret: make([]byte, sizeBytes)})
+		return errcode.FromRPC(err)
+	}
+	results := make(chan error, runningCount)
+	for index := range int32(runningCount) {
+		go func() { results <- sendRequest(requestBytes) }()
+		require.Eventually(t, func() bool { return service.startedCount.Load() > index }, time.Minute, time.Millisecond)
+	}
+	err = sendRequest(requestBytes)
+	require.ErrorContains(t, err, "128 MiB of one agent")
+	require.Equal(t, errcode.Unavailable, errcode.Get(err))
+	require.NoError(t, sendRequest(0))
+
+	close(service.unblocked)
+	for range runningCount {
+		require.NoError(t, <-results)
+	}
+	require.NoError(t, sendRequest(requestBytes))
+}
