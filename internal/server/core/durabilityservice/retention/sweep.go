@@ -33,30 +33,38 @@ func isBatchFull(pathCount, pathBytes int) bool {
 // runSweeps sweeps the collections that are due while this core leads the durability group.
 func (s *Service) runSweeps(ctx context.Context) {
 	for range timing.Repeat(ctx, retentionInterval, timing.FixedDelay) {
-		for s.replica.IsLeader(raftgroup.Durability) {
-			collectionID, err := s.findDueSweep()
-			if err == nil && collectionID != 0 {
-				err = s.sweepCollection(ctx, collectionID)
-			}
-			if err != nil && ctx.Err() == nil {
-				s.logger.Warn("sweeping the snapshots of a collection failed", "collection", collectionID, "error", err)
-			}
-			if err != nil || collectionID == 0 {
-				break
-			}
+		s.sweepDueCollections(ctx, s.sweepCollection)
+	}
+}
+
+// sweepDueCollections calls sweep until no collection is due. One whose sweep fails stays the first that is due, so it
+// is skipped until the next call.
+func (s *Service) sweepDueCollections(ctx context.Context, sweep func(ctx context.Context, collectionID uint64) error) {
+	var failedIDs []uint64
+	for ctx.Err() == nil && s.replica.IsLeader(raftgroup.Durability) {
+		collectionID, err := s.findDueSweep(failedIDs...)
+		if err == nil && collectionID != 0 {
+			err = sweep(ctx, collectionID)
+		}
+		if err != nil && ctx.Err() == nil {
+			s.logger.Warn("sweeping the snapshots of a collection failed", "collection", collectionID, "error", err)
+			failedIDs = append(failedIDs, collectionID)
+		}
+		if collectionID == 0 {
+			return
 		}
 	}
 }
 
-// findDueSweep returns a collection that may be swept now, or 0.
-func (s *Service) findDueSweep() (uint64, error) {
+// findDueSweep returns a collection that may be swept now and is not among skippedIDs, or 0.
+func (s *Service) findDueSweep(skippedIDs ...uint64) (uint64, error) {
 	nowNanos, isSuspended := s.replica.GetUnixNanos(), s.replica.NewSuspensionCheck()
 	isEarly, err := s.listEarlySweeps()
 	if err != nil {
 		return 0, err
 	}
 	return contentstate.FindDueSweep(s.replica.GetReader(raftgroup.Durability), nowNanos, func(collectionID uint64) bool {
-		return isEarly[collectionID] || isSuspended(collectionID)
+		return isEarly[collectionID] || slices.Contains(skippedIDs, collectionID) || isSuspended(collectionID)
 	})
 }
 
