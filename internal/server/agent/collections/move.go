@@ -57,8 +57,8 @@ func (r *Registry) RegisterMove(
 // readLostOptions returns the recorded collection with name if it precedes a restore, and has not moved to another agent
 // since. Otherwise it returns nil.
 func (r *Registry) readLostOptions(ctx context.Context, name string) (*pb.Collection, error) {
-	record := &pb.AgentRegistrations{}
-	if err := r.ReadRecord(registrationsFileName, record); err != nil || record.Registrations[name] == nil {
+	record, err := r.readRegistrations()
+	if err != nil || record.Registrations[name] == nil {
 		return nil, err
 	}
 	if err := r.Runtime.Core.RefreshRegistry(ctx); err != nil {

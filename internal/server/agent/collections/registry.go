@@ -50,7 +50,8 @@ type Registry struct {
 	// accessIndex is a log index of the history in which the last epoch began.
 	accessIndex atomic.Uint64
 	// recordMutex serializes UpdateRecord.
-	recordMutex sync.Mutex
+	recordMutex          sync.Mutex
+	pendingRegistrations pendingRegistrations
 	// states has a *State by name.
 	states sync.Map
 

@@ -19,8 +19,6 @@ import (
 	"github.com/fedstore/fedstore/internal/base/retry"
 )
 
-const registrationsFileName = "registrations"
-
 // watchRestores begins a new epoch after each restore, which an idle session would not notice.
 func (r *Registry) watchRestores(ctx context.Context, lastVersion uint64) {
 	for ctx.Err() == nil {
@@ -77,28 +75,6 @@ func (r *Registry) UpdateRecord(name string, record proto.Message, change func()
 	return r.Runtime.State.Write(name, encoded)
 }
 
-// recordRegistrations records the options that collections have in the history of logIndex. An agent whose disks
-// take no write still publishes, since the replicas have the options too.
-func (r *Registry) recordRegistrations(logIndex uint64, collections ...*pb.Collection) {
-	record := &pb.AgentRegistrations{}
-	err := r.UpdateRecord(registrationsFileName, record, func() {
-		if record.Registrations == nil {
-			record.Registrations = map[string]*pb.AgentRegistrations_Registration{}
-		}
-		for _, collection := range collections {
-			known := record.Registrations[collection.Name]
-			if !proto.Equal(known.GetCollection(), collection) || !raftgroup.IsSameHistory(known.LogIndex, logIndex) {
-				record.Registrations[collection.Name] = &pb.AgentRegistrations_Registration{
-					Collection: collection, LogIndex: logIndex,
-				}
-			}
-		}
-	})
-	if err != nil {
-		r.Runtime.Logger.Error("cannot record the options of the collections for restores", "error", err)
-	}
-}
-
 func (r *Registry) IsRegionInside(inner, outer string) bool {
 	return region.IsInside(r.Runtime.Trust.GetRegistry().GetSites(), inner, outer)
 }
@@ -111,8 +87,8 @@ func (r *Registry) IsRegionNarrower(inner, outer string) bool {
 // collections of response. It reports whether there was a restore.
 func (r *Registry) repeatRegistrations(ctx context.Context, response *pb.BeginEpochResponse) (isRestored bool, _ error) {
 	logIndex := cmp.Or(response.AccessIndex, max(response.Epoch, r.Runtime.Trust.GetRegistry().GetVersion()))
-	record := &pb.AgentRegistrations{}
-	if err := r.ReadRecord(registrationsFileName, record); err != nil {
+	record, err := r.readRegistrations()
+	if err != nil {
 		return false, err
 	}
 	var refused []*pb.Collection
