@@ -36,6 +36,8 @@ type blobFixture struct {
 	degradedStripeIDs []uint64
 	// interceptCommit may answer a commit instead of the core.
 	interceptCommit func(*pb.CommitStripeRequest) (*pb.CommitStripeResponse, error)
+	// memoryBudget, if set, stands for that of the agent.
+	memoryBudget *MemoryBudget
 	// The counts are those of the last job.
 	payloadBytes, readPageCount, linkCallCount int
 }
@@ -56,7 +58,11 @@ func (f *blobFixture) setFile(path string, data []byte) {
 
 func (f *blobFixture) runBlobJob() (*pb.ProtectProgress, error) {
 	f.payloadBytes, f.readPageCount, f.linkCallCount = 0, 0, 0
-	return f.runPipeline(f.Context(), f, func(p *jobPipeline) { p.blobs, p.saved = f, f })
+	return f.runPipeline(f.Context(), f, func(p *jobPipeline) {
+		if p.blobs, p.saved = f, f; f.memoryBudget != nil {
+			p.openAccounts(f.memoryBudget)
+		}
+	})
 }
 
 // requireBlobsSaved runs a job, and checks every file of it other than failedPaths.

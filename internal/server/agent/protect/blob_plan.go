@@ -15,6 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/format/blob"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/pack"
+	"github.com/fedstore/fedstore/internal/server/agent/statcache"
 )
 
 const (
@@ -62,8 +63,8 @@ func (u *planUnit) getCost() planCost {
 	}
 	for _, s := range u.segments {
 		cost.payloadSize += uint64(s.Size)
-		if retained := s.retained.Load(); retained != nil {
-			cost.retainedBytes += uint64(len(*retained))
+		if s.isRetainable {
+			cost.retainedBytes += uint64(s.Size - blob.SegmentOverhead)
 		}
 	}
 	return cost
@@ -106,6 +107,8 @@ type blobPlanner struct {
 	links   []*sourceFile
 	cost    planCost
 	signals *planSignals
+	// chargedBytes is the sum of that of the units.
+	chargedBytes int64
 }
 
 // planBlobs passes plans to sendPlan until every file has been saved or has failed. After an error from
@@ -182,12 +185,14 @@ func (b *blobPlanner) addBatch(ctx context.Context, batch *fileBatch) error {
 	return b.startWindow(ctx)
 }
 
-// handleFileError returns an error only if the job has ended.
+// handleFileError returns an error only if the job has ended, or must be repeated because the file is not at fault.
 func (b *blobPlanner) handleFileError(ctx context.Context, file *blobFile, err error) error {
 	switch {
 	case err == nil:
 	case ctx.Err() != nil:
 		return context.Cause(ctx)
+	case errors.Is(err, statcache.ErrFailed):
+		return err
 	case errors.Is(err, errBaseUnreadable):
 		b.pipeline.logger.Warn("saving a file without reuse", "error", err)
 		b.pipeline.retryFile(file.sourceFile)
@@ -232,7 +237,8 @@ func (b *blobPlanner) examineUnits(ctx context.Context, units []*planUnit) error
 		if unit.file.hasFailed.Load() {
 			continue
 		}
-		if err := b.handleFileError(ctx, unit.file, unit.examineUnit(ctx, b.pipeline.job.Source)); err != nil {
+		err := unit.examineUnit(ctx, b.pipeline.job.Source, b.pipeline.retainedBytes)
+		if err := b.handleFileError(ctx, unit.file, err); err != nil {
 			return err
 		}
 	}
@@ -269,6 +275,7 @@ func (b *blobPlanner) packUnit(ctx context.Context, unit *planUnit) error {
 	file, cost := unit.file, unit.getCost()
 	file.droppedRanges = append(file.droppedRanges, unit.droppedRanges...)
 	if file.hasFailed.Load() || len(unit.segments) == 0 {
+		b.pipeline.retainedBytes.releaseAmount(unit.chargedBytes.Load())
 		return nil
 	}
 	hasOpenRecord := func() bool { return len(b.files) > 0 && b.files[len(b.files)-1] == file }
@@ -291,6 +298,7 @@ func (b *blobPlanner) packUnit(ctx context.Context, unit *planUnit) error {
 	record.segments = append(record.segments, unit.segments...)
 	record.description.DroppedRanges = append(record.description.DroppedRanges, file.droppedRanges...)
 	file.droppedRanges, b.cost = nil, b.cost.add(cost)
+	b.chargedBytes += unit.chargedBytes.Load()
 	if unit.hasRoot() {
 		record.parts, record.resumedParts = file.records[:len(file.records)-1], file.resumedParts
 	}
@@ -309,7 +317,8 @@ func (b *blobPlanner) closePlan(ctx context.Context) error {
 		plan.addRun(run)
 	}
 	links, weight := linkBatch{b.links, b.signals}, int64(min(b.cost.retainedBytes, b.pipeline.limits.maxRetainedBytes))
-	b.files, b.links, b.cost, b.signals = nil, nil, planCost{}, newPlanSignals()
+	chargedBytes := b.chargedBytes
+	b.files, b.links, b.cost, b.signals, b.chargedBytes = nil, nil, planCost{}, newPlanSignals(), 0
 	if len(plan.runs) == 0 {
 		plan.signals.finished.fire()
 		return sendOrCancel(ctx, b.linkBatches, links)
@@ -317,7 +326,10 @@ func (b *blobPlanner) closePlan(ctx context.Context) error {
 	if err := b.retention.Acquire(ctx, weight); err != nil {
 		return context.Cause(ctx)
 	}
-	plan.releaseRetention = sync.OnceFunc(func() { b.retention.Release(weight) })
+	plan.releaseRetention = sync.OnceFunc(func() {
+		b.pipeline.retainedBytes.releaseAmount(chargedBytes)
+		b.retention.Release(weight)
+	})
 	if err := b.sendPlan(ctx, plan); err != nil {
 		return err
 	}

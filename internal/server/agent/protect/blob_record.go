@@ -24,6 +24,8 @@ type segment struct {
 	isNew        bool
 	record       *blobRecord
 	recordOffset uint32
+	// isRetainable is set if the examination has read the whole block, even if the MemoryBudget had no room for it.
+	isRetainable bool
 	// children are those of a new page, until its stripe has finished.
 	children []*segment
 	// retained is nil, or the verified bytes that the segment of a block seals. Their first use releases them.

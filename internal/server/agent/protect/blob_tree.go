@@ -3,6 +3,7 @@ package protect
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/blob"
@@ -32,6 +33,8 @@ type planUnit struct {
 	// The remaining fields are set by examineUnit. segments are the new ones, children before their page.
 	segments      []*segment
 	droppedRanges []*pb.BlobRange
+	// chargedBytes is what the retained blocks take of the MemoryBudget.
+	chargedBytes atomic.Int64
 }
 
 func (u *planUnit) hasRoot() bool { return u.top.Position == blob.GetRoot(u.file.version.GetSize()) }
@@ -105,7 +108,14 @@ func (f *blobFile) loadChildren(reader content.BlockReader, page *segment) error
 }
 
 // examineUnit decides which segments of the unit are new, and their sizes.
-func (u *planUnit) examineUnit(ctx context.Context, source content.Source) error {
+func (u *planUnit) examineUnit(ctx context.Context, source content.Source, retainedBytes *quotaAccount) error {
+	mayRetain := func(size int) bool {
+		isCharged := retainedBytes.tryCharge(int64(size))
+		if isCharged {
+			u.chargedBytes.Add(int64(size))
+		}
+		return isCharged
+	}
 	if u.top.Tier <= 1 {
 		reader, err := source.OpenFile(ctx, u.file.version)
 		if err != nil {
@@ -113,9 +123,9 @@ func (u *planUnit) examineUnit(ctx context.Context, source content.Source) error
 		}
 		defer reader.Close()
 		if u.top.Tier == 0 {
-			err = examineBlock(reader, u.file.version, u.top)
+			err = examineBlock(reader, u.file.version, u.top, mayRetain)
 		} else {
-			err = u.examinePage(ctx, reader)
+			err = u.examinePage(ctx, reader, mayRetain)
 		}
 		if err != nil {
 			return err
@@ -130,7 +140,7 @@ func (u *planUnit) examineUnit(ctx context.Context, source content.Source) error
 	return err
 }
 
-func (u *planUnit) examinePage(ctx context.Context, reader content.BlockReader) (err error) {
+func (u *planUnit) examinePage(ctx context.Context, reader content.BlockReader, mayRetain func(size int) bool) (err error) {
 	page := u.top
 	if err := u.file.loadChildren(reader, page); err != nil {
 		return err
@@ -141,7 +151,7 @@ func (u *planUnit) examinePage(ctx context.Context, reader content.BlockReader) 
 			return err
 		}
 	}
-	if err := examineBlocks(ctx, reader, u.file.version, changed); err != nil {
+	if err := examineBlocks(ctx, reader, u.file.version, changed, mayRetain); err != nil {
 		return err
 	}
 	if page.isNew && !u.hasRoot() && !slices.ContainsFunc(page.children, func(s *segment) bool { return !s.IsHole() }) {

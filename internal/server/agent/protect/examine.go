@@ -26,7 +26,9 @@ const (
 )
 
 // examineBlocks calls examineBlock for each of blocks, on several cores.
-func examineBlocks(ctx context.Context, reader content.BlockReader, file *pb.FileVersion, blocks []*segment) error {
+func examineBlocks(
+	ctx context.Context, reader content.BlockReader, file *pb.FileVersion, blocks []*segment, mayRetain func(size int) bool,
+) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.SetLimit(getWorkerCount())
 	for taskBlocks := range slices.Chunk(blocks, blocksPerTask) {
@@ -35,7 +37,7 @@ func examineBlocks(ctx context.Context, reader content.BlockReader, file *pb.Fil
 				if ctx.Err() != nil {
 					return context.Cause(ctx)
 				}
-				if err := examineBlock(reader, file, block); err != nil {
+				if err := examineBlock(reader, file, block, mayRetain); err != nil {
 					return err
 				}
 			}
@@ -46,8 +48,9 @@ func examineBlocks(ctx context.Context, reader content.BlockReader, file *pb.Fil
 }
 
 // examineBlock decides from its bytes alone whether block is a hole, compressed or neither, and sets its size
-// and checksum. block has its position and chaining value. What it reads in full, it verifies and retains.
-func examineBlock(reader content.BlockReader, file *pb.FileVersion, block *segment) error {
+// and checksum. block has its position and chaining value. What it reads in full, it verifies, and retains
+// if mayRetain permits it.
+func examineBlock(reader content.BlockReader, file *pb.FileVersion, block *segment, mayRetain func(size int) bool) error {
 	size, isRoot := block.GetPlainSize(file.GetSize()), file.GetSize() <= content.BlockSize
 	// The chaining value decides, since a file system may report a file on tape as a hole.
 	if !isRoot && reader.IsHole(block.Index) && blob.VerifyHole(file.GetSize(), block.Node) == nil {
@@ -75,9 +78,11 @@ func examineBlock(reader content.BlockReader, file *pb.FileVersion, block *segme
 				data, block.Checksum = compressed, blob.GetChecksum(compressed)
 			}
 		}
-		retained := bytes.Clone(data)
-		block.isNew, block.Size = true, uint32(len(retained)+blob.SegmentOverhead)
-		block.retained.Store(&retained)
+		block.isNew, block.isRetainable, block.Size = true, true, uint32(len(data)+blob.SegmentOverhead)
+		if mayRetain(len(data)) {
+			retained := bytes.Clone(data)
+			block.retained.Store(&retained)
+		}
 		return nil
 	})
 }

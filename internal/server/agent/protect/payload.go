@@ -15,6 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/pack"
 	"github.com/fedstore/fedstore/internal/format/threshold"
+	"github.com/fedstore/fedstore/internal/server/agent/statcache"
 )
 
 const (
@@ -243,7 +244,7 @@ func (e *recordEncoder) encodeSegment(ctx context.Context, index int, target []b
 				return newWriterFault("%q: %v", file.version.GetPath(), err)
 			}
 			state.CompareAndSwap(blockUnread, blockSealed)
-		case ctx.Err() != nil || errors.Is(err, context.Canceled):
+		case ctx.Err() != nil || errors.Is(err, context.Canceled) || errors.Is(err, statcache.ErrFailed):
 			return cmp.Or(context.Cause(ctx), err) // the file is not at fault
 		default:
 			if file.hasFailed.CompareAndSwap(false, true) {

@@ -8,6 +8,7 @@
 package protect
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,6 +51,8 @@ type Job struct {
 	Runtime    *node.Runtime
 	Source     content.Source
 	Collection *pb.Collection
+	// Memory is shared by the jobs of an agent. Without it, the job has a budget of its own.
+	Memory *MemoryBudget
 	// Region narrows the collection's region if it is not empty.
 	Region           string
 	RetainUntilNanos int64
@@ -108,6 +111,8 @@ type jobPipeline struct {
 	session  *session
 	progress *progressTracker
 	workers  *semaphore.Weighted
+	// retainedBytes and openRecords are the job's parts of job.Memory.
+	retainedBytes, openRecords *quotaAccount
 	// sendingStripeCount counts the stripes that most stores have yet to acknowledge. At zero, only
 	// slow groups use the uplink.
 	sendingStripeCount atomic.Int32
@@ -127,6 +132,7 @@ func newPipeline(job Job, durability pb.DurabilityClient, limits stripeLimits) *
 		progress: &progressTracker{current: &pb.ProtectProgress{}},
 		workers:  semaphore.NewWeighted(int64(getWorkerCount())),
 	}
+	p.openAccounts(cmp.Or(job.Memory, NewMemoryBudget()))
 	p.session.reportActivity = p.progress.reportActivity
 	return p
 }
@@ -213,6 +219,8 @@ func (p *jobPipeline) runSession(ctx context.Context, write func(context.Context
 
 // writeStripes writes all planned stripes. After an error it starts no more, but lets the open ones finish.
 func (p *jobPipeline) writeStripes(ctx context.Context) error {
+	defer p.retainedBytes.closeAccount()
+	defer p.openRecords.closeAccount()
 	startContext, stopStarting := context.WithCancelCause(ctx)
 	defer stopStarting(nil)
 	var running sync.WaitGroup
@@ -327,10 +335,14 @@ func (l *laneGroup) runPlan(ctx context.Context, plan *stripePlan, signals *stri
 func (p *jobPipeline) sendPlans(ctx context.Context, plans chan<- *stripePlan) error {
 	openRecords := semaphore.NewWeighted(maxOpenRecordCount)
 	sendPlan := func(ctx context.Context, plan *stripePlan) error {
-		if openRecords.Acquire(ctx, int64(len(plan.runs))) != nil {
+		recordCount := int64(len(plan.runs))
+		if openRecords.Acquire(ctx, recordCount) != nil || p.openRecords.waitAndCharge(ctx, recordCount) != nil {
 			return context.Cause(ctx)
 		}
-		plan.releaseRecords = func() { openRecords.Release(int64(len(plan.runs))) }
+		plan.releaseRecords = func() {
+			p.openRecords.releaseAmount(recordCount)
+			openRecords.Release(recordCount)
+		}
 		p.progress.updateCounts(func(current *pb.ProtectProgress) { current.PlannedBytes += plan.payloadSize })
 		return sendOrCancel(ctx, plans, plan)
 	}

@@ -175,7 +175,7 @@ func examinePage(
 	for i, value := range values {
 		blocks[i] = &segment{Node: blob.Node{Position: page.GetChild(i), Entry: blob.Entry{ChainingValue: value}}}
 	}
-	err = examineBlocks(ctx, reader, file, blocks)
+	err = examineBlocks(ctx, reader, file, blocks, func(int) bool { return false })
 	for i, block := range blocks {
 		children[i] = block.Node
 	}

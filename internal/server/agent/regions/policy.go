@@ -32,6 +32,8 @@ type Service struct {
 	originals *originals.Service
 	compactor *compactor.Service
 	runtime   *node.Runtime
+	// memory is shared by all uploads of the agent.
+	memory *protect.MemoryBudget
 
 	trackedInodesMutex sync.Mutex
 	// trackedInodesByName caches the results of loadTrackedInodes.
@@ -43,7 +45,7 @@ type Service struct {
 func NewService(reads *originals.Service, compactions *compactor.Service) *Service {
 	s := &Service{
 		registry: reads.Registry, indexer: reads.Indexer, originals: reads, compactor: compactions, runtime: reads.Registry.Runtime,
-		trackedInodesByName: map[string]observedInodes{},
+		trackedInodesByName: map[string]observedInodes{}, memory: protect.NewMemoryBudget(),
 	}
 	s.indexer.BeginScanObserver = s.beginScanObserver
 	return s
@@ -191,6 +193,7 @@ func (p *Policy) beginNarrowing(ctx context.Context) error {
 // SaveFiles is protect.Run with each file in its region; it ignores job.Region. It iterates job.Files
 // once, and may be called repeatedly.
 func (p *Policy) SaveFiles(ctx context.Context, job protect.Job) error {
+	job.Memory = p.service.memory
 	job.ResolveRegions = func(ctx context.Context, files []*pb.FileVersion, isOutdated bool) ([]string, uint64, error) {
 		if err := p.loadRules(); err != nil {
 			return nil, 0, err

@@ -48,7 +48,7 @@ func (p *Policy) uploadSharedFiles(ctx context.Context, source content.Source, f
 	}
 	u := p.service.indexer.GetUpdater(p.collection.Name)
 	return protect.RunByRegion(ctx, protect.Job{
-		Runtime: p.service.runtime, Source: source, Collection: p.collection,
+		Runtime: p.service.runtime, Source: source, Collection: p.collection, Memory: p.service.memory,
 		Purpose: pb.SessionPurpose_SESSION_PURPOSE_SNAPSHOT, ResolveRegions: p.resolveRegions, Limiter: p.limiter,
 		Report: func(*pb.ProtectProgress) { u.WorkCount.Add(1) },
 		Files: func(yield func(*pb.FileVersion, error) bool) {
