@@ -94,6 +94,7 @@ func (it *faultyIterator) First() bool            { return it.canContinue() && i
 func (it *faultyIterator) Last() bool             { return it.canContinue() && it.Iterator.Last() }
 func (it *faultyIterator) Next() bool             { return it.canContinue() && it.Iterator.Next() }
 func (it *faultyIterator) SeekGE(key []byte) bool { return it.canContinue() && it.Iterator.SeekGE(key) }
+func (it *faultyIterator) SeekLT(key []byte) bool { return it.canContinue() && it.Iterator.SeekLT(key) }
 func (it *faultyIterator) GetError() error        { return it.err }
 
 func (it *faultyIterator) SeekExact(key []byte) bool {

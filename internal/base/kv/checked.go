@@ -63,6 +63,7 @@ func (it *checkedIterator) First() bool            { return it.checkMove(it.Iter
 func (it *checkedIterator) Last() bool             { return it.checkMove(it.Iterator.Last()) }
 func (it *checkedIterator) Next() bool             { return it.checkMove(it.Iterator.Next()) }
 func (it *checkedIterator) SeekGE(key []byte) bool { return it.checkMove(it.Iterator.SeekGE(key)) }
+func (it *checkedIterator) SeekLT(key []byte) bool { return it.checkMove(it.Iterator.SeekLT(key)) }
 func (it *checkedIterator) Close() error           { return it.owner.recordError(it.Iterator.Close()) }
 
 func (it *checkedIterator) SeekExact(key []byte) bool {

@@ -27,6 +27,8 @@ type Iterator interface {
 	First() bool
 	Last() bool
 	SeekGE(key []byte) bool
+	// SeekLT moves to the greatest key that is less than key.
+	SeekLT(key []byte) bool
 	// SeekExact moves to key, and reports whether it exists. Unlike SeekGE and Get, it seldom reads data for an absent
 	// key, and is fastest for ascending keys. The next move must not be Next.
 	SeekExact(key []byte) bool

@@ -76,15 +76,21 @@ func (it *memoryIterator) SeekExact(key []byte) bool {
 	return it.SeekGE(key) && bytes.Equal(it.current.key, key)
 }
 
-func (it *memoryIterator) Last() bool {
-	it.valid = false
-	if it.upper == nil {
-		it.tree.Descend(it.moveTo)
-		return it.valid
+func (it *memoryIterator) SeekLT(key []byte) bool {
+	if it.upper != nil && bytes.Compare(key, it.upper) > 0 {
+		key = it.upper
 	}
-	it.tree.DescendLessOrEqual(pair{key: it.upper}, func(item pair) bool {
-		return bytes.Equal(item.key, it.upper) || it.moveTo(item)
-	})
+	it.valid = false
+	it.tree.DescendLessOrEqual(pair{key: key}, func(item pair) bool { return bytes.Equal(item.key, key) || it.moveTo(item) })
+	return it.valid
+}
+
+func (it *memoryIterator) Last() bool {
+	if it.upper != nil {
+		return it.SeekLT(it.upper)
+	}
+	it.valid = false
+	it.tree.Descend(it.moveTo)
 	return it.valid
 }
 

@@ -269,8 +269,10 @@ type SnapshotStage struct {
 	// From federation version 3 on, the least and the greatest path of its entries that need a copy.
 	FirstClaimedPath []byte `protobuf:"bytes,20,opt,name=first_claimed_path,json=firstClaimedPath,proto3" json:"first_claimed_path,omitempty"`
 	LastClaimedPath  []byte `protobuf:"bytes,21,opt,name=last_claimed_path,json=lastClaimedPath,proto3" json:"last_claimed_path,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From federation version 5 on, set while each copy that it has claimed is that of one of its entries.
+	ClaimsOnlyEntries bool `protobuf:"varint,22,opt,name=claims_only_entries,json=claimsOnlyEntries,proto3" json:"claims_only_entries,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SnapshotStage) Reset() {
@@ -371,6 +373,13 @@ func (x *SnapshotStage) GetLastClaimedPath() []byte {
 		return x.LastClaimedPath
 	}
 	return nil
+}
+
+func (x *SnapshotStage) GetClaimsOnlyEntries() bool {
+	if x != nil {
+		return x.ClaimsOnlyEntries
+	}
+	return false
 }
 
 // SnapshotState is what the durability group keeps for each collection.
@@ -2356,7 +2365,7 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\x06counts\x18\x05 \x01(\v2\x17.fedstore.v1.TreeCountsR\x06counts\x12&\n" +
 	"\x0fretain_until_ns\x18\x06 \x01(\x03R\rretainUntilNs\x12&\n" +
 	"\x0fdelete_after_ns\x18\a \x01(\x03R\rdeleteAfterNs\x12#\n" +
-	"\rsuperseded_ns\x18\b \x01(\x03R\fsupersededNs\"\xf6\x02\n" +
+	"\rsuperseded_ns\x18\b \x01(\x03R\fsupersededNs\"\xa6\x03\n" +
 	"\rSnapshotStage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -2369,7 +2378,8 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"sweepDueNs\x12(\n" +
 	"\x10last_activity_ns\x18\b \x01(\x03R\x0elastActivityNs\x12,\n" +
 	"\x12first_claimed_path\x18\x14 \x01(\fR\x10firstClaimedPath\x12*\n" +
-	"\x11last_claimed_path\x18\x15 \x01(\fR\x0flastClaimedPath\"\xb6\x04\n" +
+	"\x11last_claimed_path\x18\x15 \x01(\fR\x0flastClaimedPath\x12.\n" +
+	"\x13claims_only_entries\x18\x16 \x01(\bR\x11claimsOnlyEntries\"\xb6\x04\n" +
 	"\rSnapshotState\x12(\n" +
 	"\x10last_snapshot_id\x18\x01 \x01(\x04R\x0elastSnapshotId\x12\"\n" +
 	"\rlast_stage_id\x18\x02 \x01(\x04R\vlastStageId\x129\n" +

@@ -150,6 +150,11 @@ func (it *spaceIterator) SeekGE(key []byte) bool {
 	return it.err == nil && it.finishMove(it.iterator.SeekGE(it.seekKey))
 }
 
+func (it *spaceIterator) SeekLT(key []byte) bool {
+	it.seekKey = append(it.seekKey[:prefixSize], key...)
+	return it.err == nil && it.finishMove(it.iterator.SeekLT(it.seekKey))
+}
+
 // SeekGEWithLimit implements kv.LimitedSeeker.
 func (it *spaceIterator) SeekGEWithLimit(key, limit []byte) (isValid, isAtLimit bool) {
 	if it.err != nil {

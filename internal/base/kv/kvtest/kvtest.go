@@ -88,4 +88,5 @@ func (it meteredIterator) First() bool               { return it.countMove(it.It
 func (it meteredIterator) Last() bool                { return it.countMove(it.Iterator.Last()) }
 func (it meteredIterator) Next() bool                { return it.countMove(it.Iterator.Next()) }
 func (it meteredIterator) SeekGE(key []byte) bool    { return it.countMove(it.Iterator.SeekGE(key)) }
+func (it meteredIterator) SeekLT(key []byte) bool    { return it.countMove(it.Iterator.SeekLT(key)) }
 func (it meteredIterator) SeekExact(key []byte) bool { return it.countMove(it.Iterator.SeekExact(key)) }

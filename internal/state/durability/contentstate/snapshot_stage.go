@@ -53,7 +53,7 @@ func (u *collectionUpdate) openStage(request *pb.OpenStageRequest) error {
 	opened.StageId = u.Entry.Index
 	u.state.OpenStage = &pb.SnapshotStage{
 		Id: u.Entry.Index, RequestId: request.RequestId, Path: request.Path, RetainUntilNs: request.RetainUntilNs,
-		Counts: cmp.Or(last.GetCounts(), &pb.TreeCounts{}),
+		Counts: cmp.Or(last.GetCounts(), &pb.TreeCounts{}), ClaimsOnlyEntries: u.Entry.Version >= version.V5,
 	}
 	if request.FirstStageId != 0 {
 		return nil
@@ -154,8 +154,9 @@ func (w *copyWriter) stageEntry(path []byte, entry TreeEntry, command *pb.StageE
 		pending, err = tree.FindPendingEntry(path, stage.Id)
 		wasPending = pending != nil
 	}
+	neededCopy := false
 	if err == nil {
-		_, err = previous.Decode(previousFile)
+		neededCopy, err = previous.Decode(previousFile)
 	}
 	if err != nil || isEqual && previousStageID == stage.Id {
 		return wasPending, err
@@ -190,6 +191,8 @@ func (w *copyWriter) stageEntry(path []byte, entry TreeEntry, command *pb.StageE
 	entry.addCounts(stage.Counts, file, 1)
 	if wasPending {
 		stage.PendingCount--
+	} else if previousStageID == stage.Id && neededCopy {
+		stage.ClaimsOnlyEntries = false
 	}
 	if isPending = needsCopy && durableCopy == nil; isPending {
 		stage.PendingCount++

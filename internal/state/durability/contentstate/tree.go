@@ -2,6 +2,7 @@ package contentstate
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -72,6 +73,28 @@ func (c *pathCursor) scanPath(path []byte, visit func(key, value []byte) error) 
 	return c.iterator.GetError()
 }
 
+// maxStepCount keys of one path are read in sequence, which is cheaper than a seek.
+const maxStepCount = 8
+
+var errManyKeys = errors.New("the path has over maxStepCount keys")
+
+// scanFewKeys is scanPath, but stops after maxStepCount keys. If the path has more, it reports hasMore and returns the prefix of
+// its keys, and the caller may move the iterator.
+func (c *pathCursor) scanFewKeys(path []byte, visit func(key, value []byte) error) (prefix []byte, hasMore bool, err error) {
+	stepCount := 0
+	err = c.scanPath(path, func(key, value []byte) error {
+		if stepCount++; stepCount > maxStepCount {
+			return errManyKeys
+		}
+		return visit(key, value)
+	})
+	if !errors.Is(err, errManyKeys) {
+		return nil, false, err
+	}
+	c.isPositioned = false
+	return append(append(c.target[:c.prefixSize], path...), 0), true, nil
+}
+
 // TreeReader reads the entries and the copies of one collection by path, fastest in ascending order.
 // It does not observe later writes.
 type TreeReader struct {
@@ -131,12 +154,25 @@ func seekLeastPath(target []byte, cursors ...*pathCursor) (least []byte, found b
 // none did. The entry is valid until the next call. path must not alias a result of SeekPath.
 func (r *TreeReader) FindEntry(path []byte, lastStageID uint64) (_ TreeEntry, stageID uint64, err error) {
 	r.entry = r.entry[:0]
-	err = r.entries.scanPath(path, func(key, value []byte) error {
-		if id := keyspace.DecodeFinalNumber(key); id <= lastStageID && !slices.Contains(r.State.AbortedStageIds, id) {
+	selectEntry := func(key, value []byte) bool {
+		id := keyspace.DecodeFinalNumber(key)
+		isVisible := id <= lastStageID && !slices.Contains(r.State.AbortedStageIds, id)
+		if isVisible {
 			r.entry, stageID = append(r.entry[:0], value...), id
 		}
+		return isVisible
+	}
+	prefix, hasMore, err := r.entries.scanFewKeys(path, func(key, value []byte) error {
+		selectEntry(key, value)
 		return nil
 	})
+	if hasMore {
+		iterator, end := r.entries.iterator, append(keyspace.AppendNumbers(bytes.Clone(prefix), lastStageID), 0)
+		for iterator.SeekLT(end) && bytes.HasPrefix(iterator.Key(), prefix) && !selectEntry(iterator.Key(), iterator.Value()) {
+			end = append(end[:0], iterator.Key()...)
+		}
+		err = iterator.GetError()
+	}
 	return r.entry, stageID, err
 }
 
@@ -168,7 +204,8 @@ func (r *TreeReader) findLastSnapshot(
 		if accepted, err := isAccepted(entry); accepted || err != nil {
 			return last, err
 		}
-		snapshots = snapshots[:slices.IndexFunc(snapshots, func(snapshot *pb.Snapshot) bool { return snapshot.StageId >= stageID })]
+		count, _ := slices.BinarySearchFunc(snapshots, stageID, func(snapshot *pb.Snapshot, id uint64) int { return cmp.Compare(snapshot.StageId, id) })
+		snapshots = snapshots[:count]
 	}
 	return nil, nil
 }
@@ -189,6 +226,22 @@ func (r *TreeReader) FindPendingEntry(path []byte, stageID uint64) (TreeEntry, e
 	return entry, nil
 }
 
+// ListClaimedCopies returns the copies of path that the open stage has claimed.
+func (r *TreeReader) ListClaimedCopies(path []byte) ([]*pb.DurableCopy, error) {
+	stage, file := r.State.OpenStage, &pb.FileVersion{Path: path}
+	if stage.GetClaimsOnlyEntries() {
+		entry, stageID, err := r.FindEntry(path, stage.Id)
+		if err != nil || stageID != stage.Id {
+			return nil, err
+		}
+		if needsCopy, err := entry.Decode(file); !needsCopy {
+			return nil, err
+		}
+	}
+	copies, err := r.ListCopies(path, file.Hash)
+	return slices.DeleteFunc(copies, func(durableCopy *pb.DurableCopy) bool { return durableCopy.GetStageId() != stage.GetId() }), err
+}
+
 // ListCopies returns the copies of path that have hash, or all if hash is nil.
 func (r *TreeReader) ListCopies(path, hash []byte) ([]*pb.DurableCopy, error) {
 	return r.copies.listCopies(path, hash)
@@ -196,15 +249,26 @@ func (r *TreeReader) ListCopies(path, hash []byte) ([]*pb.DurableCopy, error) {
 
 // listCopies requires keys whose suffix begins with a hash, and a nil hash unless it also ends with it.
 func (c *pathCursor) listCopies(path, hash []byte) (copies []*pb.DurableCopy, err error) {
-	err = c.scanPath(path, func(key, value []byte) error {
+	appendCopy := func(key, value []byte) error {
 		if hash != nil && !bytes.HasSuffix(key, hash) {
 			return nil
 		}
 		durableCopy, err := DecodeCopy(bytes.Clone(key[:len(key)-c.suffixSize+keyspace.HashSize]), value)
 		copies = append(copies, durableCopy)
 		return err
-	})
-	return copies, err
+	}
+	if len(hash) != keyspace.HashSize {
+		err = c.scanPath(path, appendCopy)
+		return copies, err
+	}
+	prefix, hasMore, err := c.scanFewKeys(path, appendCopy)
+	if !hasMore || len(copies) > 0 {
+		return copies, err
+	}
+	if key := slices.Concat(prefix, hash); c.iterator.SeekGE(key) && bytes.Equal(c.iterator.Key(), key) {
+		err = appendCopy(key, c.iterator.Value())
+	}
+	return copies, cmp.Or(err, c.iterator.GetError())
 }
 
 // FindCopy returns the copy of file, or nil.

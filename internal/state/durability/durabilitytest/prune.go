@@ -23,10 +23,10 @@ func (d *Driver) ChangeSnapshots(collectionID uint64, commands ...*pb.SnapshotCo
 
 // SavePrunedFile saves file in one snapshot, deletes it in the next, and prunes the first with a retention of 1 ns.
 func (d *Driver) SavePrunedFile(file *pb.FileVersion) error {
-	if err := d.saveSnapshot(0, false, file); err != nil {
+	if err := d.SaveSnapshot(0, false, file); err != nil {
 		return err
 	}
-	if err := d.saveSnapshot(1, true, file); err != nil {
+	if err := d.SaveSnapshot(1, true, file); err != nil {
 		return err
 	}
 	return d.pruneAllButLast(file.CollectionId)
@@ -35,15 +35,15 @@ func (d *Driver) SavePrunedFile(file *pb.FileVersion) error {
 // SavePrunedSnapshots saves each of changes, whose paths ascend, in a snapshot, and prunes all but the last with a retention of 1 ns.
 func (d *Driver) SavePrunedSnapshots(changes ...[]*pb.FileVersion) error {
 	for i, files := range changes {
-		if err := d.saveSnapshot(i, false, files...); err != nil {
+		if err := d.SaveSnapshot(i, false, files...); err != nil {
 			return err
 		}
 	}
 	return d.pruneAllButLast(changes[0][0].CollectionId)
 }
 
-// saveSnapshot commits a snapshot that adds files, or deletes their paths.
-func (d *Driver) saveSnapshot(number int, isDeletion bool, files ...*pb.FileVersion) error {
+// SaveSnapshot commits a snapshot that adds files, or deletes their paths.
+func (d *Driver) SaveSnapshot(number int, isDeletion bool, files ...*pb.FileVersion) error {
 	var batch contentstate.EntryBatch
 	var items []*pb.PackItem
 	for _, file := range files {

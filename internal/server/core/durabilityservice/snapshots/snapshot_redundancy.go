@@ -70,9 +70,9 @@ func scanClaims(
 		if bytes.Compare(path, stage.LastClaimedPath) > 0 {
 			return false, nil
 		}
-		copies, err := tree.ListCopies(path, nil)
+		copies, err := tree.ListClaimedCopies(path)
 		for _, durableCopy := range copies {
-			if err == nil && durableCopy.StageId == stage.Id && !contentstate.IsSaved(tree.State, durableCopy) {
+			if err == nil && !contentstate.IsSaved(tree.State, durableCopy) {
 				err = visit(tree.State, durableCopy)
 			}
 		}
