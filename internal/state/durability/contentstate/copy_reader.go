@@ -72,6 +72,11 @@ func (c *CopyCursor) Seek(path []byte) bool {
 	return c.iterator.SeekGE(append(keyspace.EncodeKey(keyspace.PrefixCopy, c.collectionID), path...))
 }
 
+// SeekVersion moves to the first copy that is not before the one with path and hash, and reports whether there is one.
+func (c *CopyCursor) SeekVersion(path, hash []byte) bool {
+	return c.iterator.SeekGE(keyspace.EncodeCopyKey(c.collectionID, path, hash))
+}
+
 // Next moves to the next copy, and reports whether there is one.
 func (c *CopyCursor) Next() bool { return c.iterator.Next() }
 

@@ -45,20 +45,22 @@ func (c *copyCursor) seekPath(target []byte) ([]byte, bool) {
 	return c.getPath(), true
 }
 
-// appendCopies consumes the copies of path, and appends those with hash, or all if hash is nil.
+// appendCopies appends the copies of path with hash, or all if hash is nil. The next target must follow path.
 func (c *copyCursor) appendCopies(copies []*pb.DurableCopy, path, hash []byte) ([]*pb.DurableCopy, error) {
-	for c.seekPath(path); c.valid; c.valid = c.cursor.Next() {
+	for c.seekPath(path); c.valid; {
 		actualPath, actualHash := c.cursor.GetVersion()
-		if !bytes.Equal(actualPath, path) {
+		if !bytes.Equal(actualPath, path) || hash != nil && bytes.Compare(actualHash, hash) > 0 {
 			break
 		}
-		if hash == nil || bytes.Equal(actualHash, hash) {
-			durableCopy, err := c.cursor.GetCopy()
-			if err != nil {
-				return nil, err
-			}
-			copies = append(copies, durableCopy)
+		if hash != nil && !bytes.Equal(actualHash, hash) {
+			c.valid = c.cursor.SeekVersion(path, hash)
+			continue
 		}
+		durableCopy, err := c.cursor.GetCopy()
+		if err != nil {
+			return nil, err
+		}
+		copies, c.valid = append(copies, durableCopy), c.cursor.Next()
 	}
 	return copies, c.cursor.GetError()
 }
