@@ -83,7 +83,6 @@ func NewFromProfile(user *profile.Profile, options Options) *Client {
 	if options.Timeout <= 0 {
 		options.Timeout = DefaultTimeout
 	}
-	catalog := pb.NewCatalogClient(user.Core)
 	engine := fetch.NewEngine(fetch.NewRemote(user.Core, user.Dialer, user.Trust), options.Timeout)
 	engine.SetAdmission(downloadclient.New(user.Core, user.Dialer), user.Dialer.GetSite(), options.IsInteractive)
 	if options.ReportLinkWait != nil {
@@ -96,8 +95,8 @@ func NewFromProfile(user *profile.Profile, options Options) *Client {
 	positions.dropAbandonedPositions(user.Trust)
 	user.Core.DeclareWrites(positions.getAccessIndex)
 	return &Client{
-		profile: user, options: options, catalog: catalog, lookups: statclient.New(user.Core),
-		engine: engine, positions: positions,
+		profile: user, options: options, engine: engine, positions: positions,
+		catalog: pb.NewCatalogClient(positions.reads.WrapConnection(user.Core)), lookups: statclient.New(user.Core).TrackReads(positions.reads),
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/network/profile"
+	"github.com/fedstore/fedstore/internal/network/readpositions"
 )
 
 // positionStore holds the log position of the latest write in each Raft group. Lookups send them,
@@ -28,6 +29,8 @@ type positionStore struct {
 	directory     string
 	isReadOnly    func() bool
 	syncDirectory func(path string) error
+	// reads has the positions of the lookups, which are sent too.
+	reads *readpositions.Tracker
 
 	mutex   sync.Mutex
 	indexes map[uint32]uint64
@@ -36,10 +39,13 @@ type positionStore struct {
 func newPositionStore(profileDirectory string) *positionStore {
 	s := &positionStore{indexes: map[uint32]uint64{}, syncDirectory: statedir.SyncDirectory}
 	s.isReadOnly = sync.OnceValue(func() bool { return s.directory != "" && !profile.IsWritable(s.directory) })
+	readsDirectory := ""
 	if profileDirectory != "" {
+		readsDirectory = filepath.Join(profileDirectory, profile.ReadPositionsDirectory)
 		s.directory = filepath.Join(profileDirectory, profile.PositionsDirectory)
 		s.mergeFiles()
 	}
+	s.reads = readpositions.NewTracker(readsDirectory)
 	return s
 }
 
@@ -134,6 +140,7 @@ func (s *positionStore) getConsistency() *pb.Consistency {
 		s.mergeFiles() // Another process may have written with the profile.
 	}
 	consistency := &pb.Consistency{}
+	s.reads.AddToRequest(consistency)
 	for group, index := range s.indexes {
 		consistency.MinPositions = append(consistency.MinPositions, &pb.Position{Group: group, Index: index})
 	}

@@ -33,6 +33,8 @@ type groupState struct {
 
 	// appliedIndex is stored after the state is visible to readers.
 	appliedIndex atomic.Uint64
+	// applyingIndex is stored before the state is visible to readers.
+	applyingIndex atomic.Uint64
 	// appliedAt is when appliedIndex last advanced, as a time.Duration since the start of the node.
 	appliedAt atomic.Int64
 	// applyStartedAt is when the running apply task began, in the same unit, or 0.
@@ -70,6 +72,7 @@ func newGroupState(n *Node, id raftgroup.ID, stored protocol.StoredGroup) *group
 	g.hashes.resetPoints(applied)
 	g.publishedState.Store(applied)
 	g.appliedIndex.Store(applied.GetIndex())
+	g.applyingIndex.Store(applied.GetIndex())
 	return g
 }
 
@@ -144,6 +147,9 @@ func (g *groupState) applyEntries(task protocol.ApplyTask) (state *pb.RaftApplie
 		}
 		err = g.node.store.UpdateState(g.id, func(spaces protocol.Spaces) (*pb.RaftAppliedState, error) {
 			state, outcomes, err = g.applier.Apply(spaces, task.Entries)
+			if err == nil {
+				g.applyingIndex.Store(state.GetIndex())
+			}
 			return state, err
 		})
 		return err
@@ -157,6 +163,7 @@ func (g *groupState) installSnapshot(task protocol.ApplyTask) (*pb.RaftAppliedSt
 	g.installCount.Add(1)
 	defer g.installCount.Add(1)
 	g.applier = protocol.NewApplier(g.node.config.Machines[g.id], snapshot.State)
+	g.applyingIndex.Store(snapshot.State.GetIndex())
 	return snapshot.State, nil, snapshot.Install()
 }
 

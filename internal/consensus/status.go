@@ -99,6 +99,11 @@ func (n *Node) GetInstallCount(group raftgroup.ID) uint64 { return n.groups[grou
 // GetAppliedIndex returns an index that the local state of group includes.
 func (n *Node) GetAppliedIndex(group raftgroup.ID) uint64 { return n.groups[group].appliedIndex.Load() }
 
+// GetMaxVisibleIndex returns a committed index that includes everything that earlier reads of group have seen.
+func (n *Node) GetMaxVisibleIndex(group raftgroup.ID) uint64 {
+	return n.groups[group].applyingIndex.Load()
+}
+
 // IsLeader reports whether this node believes that it leads group.
 func (n *Node) IsLeader(group raftgroup.ID) bool { return n.groups[group].isLeader.Load() }
 

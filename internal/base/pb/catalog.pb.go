@@ -127,7 +127,11 @@ type Consistency struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Linearizable bool                   `protobuf:"varint,1,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
 	// Positions of the client's own writes.
-	MinPositions  []*Position `protobuf:"bytes,2,rep,name=min_positions,json=minPositions,proto3" json:"min_positions,omitempty"`
+	MinPositions []*Position `protobuf:"bytes,2,rep,name=min_positions,json=minPositions,proto3" json:"min_positions,omitempty"`
+	// Asks for the positions that the call reads, in its trailer or its StatReply. A core of release 359f116d ignores both fields.
+	TracksReads bool `protobuf:"varint,3,opt,name=tracks_reads,json=tracksReads,proto3" json:"tracks_reads,omitempty"`
+	// With tracks_reads: the positions of the client's earlier lookups, as a readpositions.List.
+	ReadPositions []byte `protobuf:"bytes,4,opt,name=read_positions,json=readPositions,proto3" json:"read_positions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +176,20 @@ func (x *Consistency) GetLinearizable() bool {
 func (x *Consistency) GetMinPositions() []*Position {
 	if x != nil {
 		return x.MinPositions
+	}
+	return nil
+}
+
+func (x *Consistency) GetTracksReads() bool {
+	if x != nil {
+		return x.TracksReads
+	}
+	return false
+}
+
+func (x *Consistency) GetReadPositions() []byte {
+	if x != nil {
+		return x.ReadPositions
 	}
 	return nil
 }
@@ -844,7 +862,9 @@ type StatReply struct {
 	Response *StatResponse          `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
 	Failure  *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
 	// That of the request. Replies without one, such as those of earlier releases, are in the order of their requests.
-	LookupNumber  uint64 `protobuf:"varint,3,opt,name=lookup_number,json=lookupNumber,proto3" json:"lookup_number,omitempty"`
+	LookupNumber uint64 `protobuf:"varint,3,opt,name=lookup_number,json=lookupNumber,proto3" json:"lookup_number,omitempty"`
+	// With tracks_reads: those that differ from the request's.
+	ReadPositions []byte `protobuf:"bytes,4,opt,name=read_positions,json=readPositions,proto3" json:"read_positions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,6 +918,13 @@ func (x *StatReply) GetLookupNumber() uint64 {
 		return x.LookupNumber
 	}
 	return 0
+}
+
+func (x *StatReply) GetReadPositions() []byte {
+	if x != nil {
+		return x.ReadPositions
+	}
+	return nil
 }
 
 // ListingVersion identifies the items of a project, a snapshot, or one publication of a collection.
@@ -1372,6 +1399,8 @@ func (x *RegionCheck) GetFailure() *Failure {
 
 type ListPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// With tracks_reads: those that differ from the request's.
+	ReadPositions []byte `protobuf:"bytes,530,opt,name=read_positions,json=readPositions,proto3" json:"read_positions,omitempty"`
 	// The entries have only a path and a change.
 	HasChanges bool `protobuf:"varint,80,opt,name=has_changes,json=hasChanges,proto3" json:"has_changes,omitempty"`
 	// The skip_file_count that resumes the listing after this page.
@@ -1416,6 +1445,13 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
 	return file_fedstore_v1_catalog_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ListPage) GetReadPositions() []byte {
+	if x != nil {
+		return x.ReadPositions
+	}
+	return nil
 }
 
 func (x *ListPage) GetHasChanges() bool {
@@ -2616,10 +2652,12 @@ var File_fedstore_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/catalog.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/keys.proto\x1a\x16fedstore/v1/link.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x1afedstore/v1/scanning.proto\x1a\x19fedstore/v1/sharing.proto\"m\n" +
+	"\x19fedstore/v1/catalog.proto\x12\vfedstore.v1\x1a\x17fedstore/v1/audit.proto\x1a\x16fedstore/v1/blob.proto\x1a\x18fedstore/v1/common.proto\x1a\x16fedstore/v1/keys.proto\x1a\x16fedstore/v1/link.proto\x1a\x1afedstore/v1/manifest.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x1afedstore/v1/scanning.proto\x1a\x19fedstore/v1/sharing.proto\"\xb7\x01\n" +
 	"\vConsistency\x12\"\n" +
 	"\flinearizable\x18\x01 \x01(\bR\flinearizable\x12:\n" +
-	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\"\x8a\b\n" +
+	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\x12!\n" +
+	"\ftracks_reads\x18\x03 \x01(\bR\vtracksReads\x12%\n" +
+	"\x0eread_positions\x18\x04 \x01(\fR\rreadPositions\"\x8a\b\n" +
 	"\x05Entry\x12,\n" +
 	"\x06change\x18\xe0\x03 \x01(\x0e2\x13.fedstore.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12,\n" +
@@ -2687,11 +2725,12 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\rlookup_number\x18\x04 \x01(\x04R\flookupNumber\"[\n" +
 	"\fStatResponse\x12(\n" +
 	"\x05entry\x18\x01 \x01(\v2\x12.fedstore.v1.EntryR\x05entry\x12!\n" +
-	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\"\x97\x01\n" +
+	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\"\xbe\x01\n" +
 	"\tStatReply\x125\n" +
 	"\bresponse\x18\x01 \x01(\v2\x19.fedstore.v1.StatResponseR\bresponse\x12.\n" +
 	"\afailure\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\afailure\x12#\n" +
-	"\rlookup_number\x18\x03 \x01(\x04R\flookupNumber\"\xc9\x01\n" +
+	"\rlookup_number\x18\x03 \x01(\x04R\flookupNumber\x12%\n" +
+	"\x0eread_positions\x18\x04 \x01(\fR\rreadPositions\"\xc9\x01\n" +
 	"\x0eListingVersion\x12\x1d\n" +
 	"\n" +
 	"project_id\x18\x01 \x01(\x04R\tprojectId\x12!\n" +
@@ -2740,8 +2779,9 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\r_min_mtime_ns\"b\n" +
 	"\vRegionCheck\x12#\n" +
 	"\rinner_regions\x18\x01 \x03(\tR\finnerRegions\x12.\n" +
-	"\afailure\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\afailure\"\xbb\x02\n" +
-	"\bListPage\x12\x1f\n" +
+	"\afailure\x18\x02 \x01(\v2\x14.fedstore.v1.FailureR\afailure\"\xe3\x02\n" +
+	"\bListPage\x12&\n" +
+	"\x0eread_positions\x18\x92\x04 \x01(\fR\rreadPositions\x12\x1f\n" +
 	"\vhas_changes\x18P \x01(\bR\n" +
 	"hasChanges\x12&\n" +
 	"\x0fskip_file_count\x18R \x01(\x04R\rskipFileCount\x12,\n" +

@@ -1,6 +1,7 @@
 package profile
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 
@@ -12,11 +13,14 @@ import (
 // format's version.
 const PositionsDirectory = "positions-v1"
 
+// ReadPositionsDirectory is PositionsDirectory for the positions of lookups.
+const ReadPositionsDirectory = "read-positions-v1"
+
 // removeForeignPositions removes the log positions in directory, unless its profile is of federationID.
 func removeForeignPositions(directory, federationID string) error {
 	previous, err := identity.LoadTrust(statedir.New(directory))
 	if err == nil && previous.GetRegistry().GetFederationId() == federationID {
 		return nil
 	}
-	return os.RemoveAll(filepath.Join(directory, PositionsDirectory))
+	return errors.Join(os.RemoveAll(filepath.Join(directory, PositionsDirectory)), os.RemoveAll(filepath.Join(directory, ReadPositionsDirectory)))
 }

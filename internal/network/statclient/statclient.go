@@ -16,6 +16,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/network/coreclient"
+	"github.com/fedstore/fedstore/internal/network/readpositions"
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
@@ -38,6 +39,8 @@ const (
 type Client struct {
 	core    *coreclient.Connection
 	catalog pb.CatalogClient
+	// reads is nil unless TrackReads was called.
+	reads *readpositions.Tracker
 	// current is nil while no connection is open.
 	current atomic.Pointer[pipeline]
 	// unaryCallCount counts from the end of the last connection.
@@ -49,6 +52,12 @@ type Client struct {
 // New returns a client that calls core.
 func New(core *coreclient.Connection) *Client {
 	return &Client{core: core, catalog: pb.NewCatalogClient(core)}
+}
+
+// TrackReads records the positions of all replies in reads, and returns c. It must precede all calls.
+func (c *Client) TrackReads(reads *readpositions.Tracker) *Client {
+	c.reads, c.catalog = reads, pb.NewCatalogClient(reads.WrapConnection(c.core))
+	return c
 }
 
 // pipeline is a connection with numbered requests.
@@ -70,6 +79,7 @@ func (c *Client) Stat(ctx context.Context, request *pb.StatRequest) (*pb.StatRes
 	if current := c.current.Load(); current != nil {
 		reply := current.exchangeRequest(ctx, request)
 		if err := errcode.FromFailure(reply.GetFailure()); reply != nil && errcode.Get(err) != errcode.Unavailable {
+			c.reads.RecordReply(request.Consistency, reply.ReadPositions)
 			return reply.Response, err
 		}
 	} else if c.unaryCallCount.Add(1) == openingCallCount {

@@ -29,6 +29,7 @@ func (s *Service) ServeLookups(ctx context.Context, connection *transport.Lookup
 		if checkRequest(&lookup.message) == nil {
 			lookup.reply.Response, err = limiter.statPath(ctx, &lookup.request, &lookup.message)
 		}
+		lookup.reply.ReadPositions = lookup.request.GetReadPositions(err)
 		if err != nil {
 			lookup.reply.Failure = errcode.ToFailure(err)
 		}

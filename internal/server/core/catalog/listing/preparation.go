@@ -40,6 +40,9 @@ func PrepareRead(ctx context.Context, r *view.Request, name string, path []byte,
 	if err := r.PreferLeader(ctx, groups[2:]); err != nil {
 		return nil, time.Time{}, err
 	}
+	if err := r.ApplyReadPositions(ctx, consistency, groups...); err != nil {
+		return nil, time.Time{}, err
+	}
 	r.ReadGroups = groups
 	confirmedTime := r.GetConfirmedTime(groups...)
 	if accessTime.Before(confirmedTime) {

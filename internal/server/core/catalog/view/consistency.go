@@ -13,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/network/readpositions"
 )
 
 const (
@@ -102,6 +103,9 @@ type Request struct {
 	ConfirmedGroups []raftgroup.ID
 	// ReadGroups are those of the last PrepareRead.
 	ReadGroups []raftgroup.ID
+	// trackedGroups and receivedPositions are those of the last ApplyReadPositions.
+	trackedGroups     []raftgroup.ID
+	receivedPositions readpositions.List
 	// Progress is set for a streamed change of items.
 	Progress *ProgressReporter
 	// isPredicting is set in the request of PredictRecord that makes prediction. It takes every group as confirmed.
@@ -242,22 +246,34 @@ func (c *Core) isTooStale(group raftgroup.ID) bool {
 	return staleness > MaxLookupStaleness
 }
 
-// ApplyConsistency brings groups to the state that the client asked for.
+// ApplyConsistency brings groups to the state that the client asked for. It applies only the read position of the access
+// group, since a lookup that PreferLeader forwards need not wait for the others.
 func (r *Request) ApplyConsistency(ctx context.Context, consistency *pb.Consistency, groups ...raftgroup.ID) error {
 	if consistency.GetLinearizable() || slices.ContainsFunc(groups, r.isTooStale) {
-		return r.ConfirmGroups(ctx, groups...)
-	}
-	for _, position := range consistency.GetMinPositions() {
-		if !slices.Contains(groups, position.Group) || slices.Contains(r.ConfirmedGroups, position.Group) || r.WaitAppliedWithTimeout(ctx, position.Group, position.Index) {
-			continue
-		}
-		// A linearizable read covers the client's writes, and also ends for a position that the log
-		// never reaches.
-		if err := r.ConfirmGroups(ctx, position.Group); err != nil {
+		if err := r.ConfirmGroups(ctx, groups...); err != nil {
 			return err
 		}
 	}
+	for _, position := range consistency.GetMinPositions() {
+		if slices.Contains(groups, position.Group) {
+			if err := r.requireIndex(ctx, position.Group, position.Index); err != nil {
+				return err
+			}
+		}
+	}
+	if i := slices.Index(groups, raftgroup.Access); i >= 0 {
+		return r.ApplyReadPositions(ctx, consistency, groups[i:i+1]...)
+	}
 	return nil
+}
+
+// requireIndex waits for an index that the client has written or read.
+func (r *Request) requireIndex(ctx context.Context, group raftgroup.ID, logIndex uint64) error {
+	if slices.Contains(r.ConfirmedGroups, group) || r.WaitAppliedWithTimeout(ctx, group, logIndex) {
+		return nil
+	}
+	// A linearizable read covers the index, and also ends for one that the log never reaches.
+	return r.ConfirmGroups(ctx, group)
 }
 
 // CheckAccess runs check on the local access state, and again on linearizable state if it refuses.

@@ -11,12 +11,14 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/network/readpositions"
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
 
@@ -102,7 +104,12 @@ func ServeUnary[Message, Response any](ctx context.Context, c *Core, message Mes
 	if err != nil {
 		return response, err
 	}
-	response, err = serve(ctx, r, message)
+	serveLocally := func() (Response, error) {
+		response, err := serve(ctx, r, message)
+		readpositions.SetTrailer(ctx, r.GetReadPositions(err))
+		return response, err
+	}
+	response, err = serveLocally()
 	lagging, isLagging := errors.AsType[*laggingError](err)
 	if !isLagging {
 		return response, err
@@ -113,9 +120,11 @@ func ServeUnary[Message, Response any](ctx context.Context, c *Core, message Mes
 	}
 	forwardCtx, stopTimer := r.beginForwarding(ctx, lagging)
 	defer stopTimer()
-	if response, err = forward(client, forwardCtx, message); lagging.isOptional && err != nil && !errcode.IsRefusal(err) {
-		return serve(ctx, r, message)
+	var trailer metadata.MD
+	if response, err = forward(client, forwardCtx, message, grpc.Trailer(&trailer)); lagging.isOptional && err != nil && !errcode.IsRefusal(err) {
+		return serveLocally()
 	}
+	readpositions.SetTrailer(ctx, readpositions.ParseTrailer(trailer))
 	c.lagStates[lagging.group].recordLeaderReply()
 	return response, convertForwardedError(err)
 }
@@ -140,7 +149,18 @@ func ServeStream[Message, Page any](c *Core, message Message, stream grpc.Server
 	if err != nil {
 		return err
 	}
-	err = serve(ctx, r, message, stream.Send)
+	serveLocally := func() error {
+		err := serve(ctx, r, message, func(page *Page) error {
+			// The client may end a listing before its trailer.
+			if listPage, isListPage := any(page).(*pb.ListPage); isListPage {
+				listPage.ReadPositions = r.GetReadPositions(nil)
+			}
+			return stream.Send(page)
+		})
+		readpositions.SetTrailer(ctx, r.GetReadPositions(err))
+		return err
+	}
+	err = serveLocally()
 	lagging, isLagging := errors.AsType[*laggingError](err)
 	if !isLagging {
 		return err
@@ -161,9 +181,10 @@ func ServeStream[Message, Page any](c *Core, message Message, stream grpc.Server
 			c.lagStates[lagging.group].recordLeaderReply()
 			return stream.Send(page)
 		})
+		readpositions.SetTrailer(ctx, readpositions.GetStreamPositions(pages, cmp.Or(err, io.EOF)))
 	}
 	if lagging.isOptional && !isAnswered && err != nil && !errcode.IsRefusal(err) {
-		return serve(ctx, r, message, stream.Send)
+		return serveLocally()
 	}
 	return convertForwardedError(err)
 }
