@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"runtime"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -128,13 +129,30 @@ func (f *File) renameToFinalName(parent *openDirectory, name string) error {
 	if err := f.checkReplaced(parent); err != nil {
 		return err
 	}
-	if err := parent.root.Rename(name, f.getName()); err == nil || !f.replacesDirectory {
+	rename := func() error { return parent.root.Rename(name, f.getName()) }
+	err := rename()
+	if runtime.GOOS == "windows" && errors.Is(err, fs.ErrPermission) {
+		err = replaceReadOnlyFile(parent.root, f.getName(), rename)
+	}
+	if err == nil || !f.replacesDirectory {
 		return err
 	}
 	if err := parent.removeEmptySubtree(f.path); err != nil {
 		return err
 	}
-	return parent.root.Rename(name, f.getName())
+	return rename()
+}
+
+// replaceReadOnlyFile calls rename while name is writable, because Windows renames no file over a read-only one.
+func replaceReadOnlyFile(root *os.Root, name string, rename func() error) error {
+	info, err := root.Lstat(name)
+	if err != nil || !info.Mode().IsRegular() || info.Mode()&0o200 != 0 || root.Chmod(name, info.Mode()|0o200) != nil {
+		return rename()
+	}
+	if err := rename(); err != nil {
+		return errors.Join(err, root.Chmod(name, info.Mode()))
+	}
+	return nil
 }
 
 func (f *File) countOpenPartial(change int64) {
