@@ -3,7 +3,7 @@
 **Found by** an independent test (a model), with the script `lookup_returns_older_version_after_failover.py`.
 
 **Symptom.** A profile's `stat` shows a new version. Its core stops, and the next `stat` shows the previous one, from a partitioned replica. The same followed
-a reply from a shard's leader, once the link to it failed.
+a reply from a shard's leader, once the link to it failed, or was so congested that a forwarded lookup timed out (`lookup_returns_older_version_on_congested_link.py`).
 
 **Cause.** `min_positions` has only the profile's own writes.
 
@@ -18,7 +18,7 @@ a reply from a shard's leader, once the link to it failed.
 
 A limit on the reply's staleness needs no new field, but would end the lookups at a partitioned site, which are promised for an hour.
 
-**Cost.** A replica without a majority refuses a profile that has read a later state elsewhere. A profile creates and removes one empty file for each position that advances.
+**Cost.** A replica without a majority refuses a profile that has read a later state elsewhere, and on a congested link such a profile waits for the leader. A profile creates and removes one empty file for each position that advances.
 The table has the CPU time of client and core together for one lookup on a lookup connection: three alternating runs of 96,000 lookups, without writes, on a machine with a load average of several hundred.
 Full links and the index benchmark were not measured.
 
