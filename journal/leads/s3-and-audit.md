@@ -10,7 +10,7 @@
 | `wget` renames some files | [Handled](../bugs/s3-and-console/wget_writes_other_content_for_percent_names.md) earlier: the recipe ends with `b3sum --check` |
 | Windows cannot replace a read-only file | [Fixed](../bugs/listings/windows_fetch_cannot_replace_read_only_file.md), but not run on Windows |
 | A directory of links is a prefix without objects | Unchanged, after the [measured attempt](../bugs/s3-and-console/s3_lists_prefix_without_objects.md). Totals count links as files, so they cannot decide it |
-| After segments are moved by hand, the error names no working `--since` | Confirmed by reading: it names the segment's start, and the next segment's would work. Not changed |
+| After segments are moved by hand, the error names no working `--since` | It named only the segment's start. It now names the end too (`TestErrorOfAMovedSegmentNamesAWorkingSince`) |
 | Nothing signals the end of the audit log's copy to a replaced disk | Not examined |
 | GETs fail after a silent drop of the gateway's connections | Not reproduced. By reading, they get 503 after 8 s without a witness, which is no wrong answer |
 | `/healthz` of a gateway at a site that is lost or awaits admission | Not examined |

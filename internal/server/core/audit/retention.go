@@ -116,7 +116,10 @@ func (l *Log) saveChangeRecords(expired segment) error {
 }
 
 func newExpiryError(successor segment) error {
-	// Seconds are rounded up, so that the time is a valid --since.
-	end := time.Unix(0, successor.firstNanos).Add(time.Second).UTC()
-	return errcode.New(errcode.Corrupt, "the core's audit_retention has deleted its records from before %s", end.Format(time.RFC3339))
+	return errcode.New(errcode.Corrupt, "the core's audit_retention has deleted its records from before %s", formatFirstTime(successor))
+}
+
+// formatFirstTime rounds the seconds up, so that the time is a --since that needs no earlier segment.
+func formatFirstTime(s segment) string {
+	return time.Unix(0, s.firstNanos).Add(time.Second).UTC().Format(time.RFC3339)
 }

@@ -53,3 +53,18 @@ func TestExpiredSegmentsAreDeletedAndReported(t *testing.T) {
 	require.Equal(t, []string{"day4"}, users)
 	require.Equal(t, errcode.Corrupt, errcode.Get(err), "a longer period must not hide the deletion")
 }
+
+func TestErrorOfAMovedSegmentNamesAWorkingSince(t *testing.T) {
+	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	log := Open([]string{t.TempDir()}, nil, statedir.New(t.TempDir()), slog.New(slog.DiscardHandler))
+	defer log.Close()
+	log.SetClock(func() int64 { return now.UnixNano() })
+	appendUsers(t, log, "moved")
+	now = now.AddDate(0, 0, 2)
+	appendUsers(t, log, "kept")
+	require.NoError(t, log.mirror.ListFiles()[0].RemoveCopies())
+	_, err := scanUsers(log, 0)
+	require.ErrorContains(t, err, "ends before 2027-01-03T00:00:01Z")
+	_, err = scanUsers(log, now.Add(time.Second).UnixNano())
+	require.NoError(t, err)
+}

@@ -122,8 +122,12 @@ func (l *Log) Scan(sinceNanos int64, visit func(*pb.AuditRecord) error) error {
 		case hungErr != nil || errors.Is(err, diskguard.ErrHung):
 			unavailableErr = errcode.New(errcode.Unavailable, "read audit segment %s: %w", segment.Name, cmp.Or(hungErr, err))
 		default:
-			damageErr = errcode.New(errcode.Corrupt, "audit segment %s, which begins at %s, is lost, damaged or archived: %w",
-				segment.Name, time.Unix(0, segment.firstNanos).UTC().Format(time.RFC3339), cmp.Or(changeErr, err))
+			period := "begins at " + time.Unix(0, segment.firstNanos).UTC().Format(time.RFC3339)
+			if i+1 < len(segments) {
+				period += " and ends before " + formatFirstTime(segments[i+1])
+			}
+			damageErr = errcode.New(errcode.Corrupt, "audit segment %s, which %s, is lost, damaged or archived: %w",
+				segment.Name, period, cmp.Or(changeErr, err))
 		}
 	}
 	return cmp.Or(damageErr, unavailableErr, retractions.err)
