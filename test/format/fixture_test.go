@@ -174,7 +174,7 @@ func (f *fixture) recreateCachedFiles(t *testing.T) {
 			session, err := collection.GetMountSession("")
 			require.NoError(t, err)
 			if session.ID != "" {
-				session.ID = directory.GetMountSessionID()
+				session.ID = directory.GetMountSessionID("")
 				require.NoError(t, collection.SetMountSession("", session))
 			}
 		}

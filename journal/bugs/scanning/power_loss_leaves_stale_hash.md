@@ -31,6 +31,6 @@ trust would leave a file that has lost all its blocks, since that passes as bein
 The first measurement showed second scans of 13 to 23 s. A wrong comparison had made the rounds take every directory for changed.
 
 **Not covered.** Pages that stay dirty for over 10 minutes ([fixed later](page_stays_dirty_beyond_the_distrusted_period.md)); a remount without a reboot before Linux 6.8, or of a FUSE mount beneath
-the root; and hashes that an earlier release left. `publish --rehash` corrects those.
+the root ([fixed later](remounted_fuse_leaves_stale_hash.md)); and hashes that an earlier release left. `publish --rehash` corrects those.
 
 **Tests.** `TestOnlyFilesThatMayHaveBeenDirtyAreHashedAfterAReboot`, `TestRecentFilesAreHashedAfterARemountBeneathTheRoot`.

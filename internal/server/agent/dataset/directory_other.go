@@ -45,8 +45,9 @@ func (File) IsSparse() bool                           { return false }
 func (File) IsHole(int64, int) bool                   { return false }
 func (*Directory) IsLocal() bool                      { return false }
 func (*Directory) GetBirthTime(string) time.Time      { return time.Time{} }
-func (*Directory) GetMountSessionID() string          { return "" }
+func (*Directory) GetMountSessionID(string) string    { return "" }
 func (Mount) IsLocal() bool                           { return false }
+func (Mount) IsFUSE() bool                            { return false }
 
 func (*Directory) AcquireLease(File) (func() bool, bool) { return nil, false }
 func (*Directory) WriteBack(File) error                  { return errUnsupported }

@@ -41,10 +41,15 @@ func (d *Directory) IdentifyMount() (Mount, error) {
 }
 
 // IsLocal is Directory.IsLocal for the directory that m was taken from.
-func (m Mount) IsLocal() bool {
+func (m Mount) IsLocal() bool { return getTypeTraits(m.getType()).isLocal }
+
+// IsFUSE reports whether a process serves m.
+func (m Mount) IsFUSE() bool { return m.getType() == unix.FUSE_SUPER_MAGIC }
+
+func (m Mount) getType() uint32 {
 	var magic int64
-	_, _ = fmt.Sscanf(m.Identity, "%x", &magic) // An unknown mount is not local.
-	return getTypeTraits(uint32(magic)).isLocal
+	_, _ = fmt.Sscanf(m.Identity, "%x", &magic) // An unknown mount has the type 0.
+	return uint32(magic)
 }
 
 // getBootID returns, without /proc, a value that changes with each process.
@@ -55,11 +60,11 @@ var getBootID = sync.OnceValue(func() string {
 	return rand.Text()
 })
 
-// GetMountSessionID returns a value that changes with each boot and, from Linux 6.8, whenever the file system of d is
-// mounted again. Earlier kernels may reuse a mount's number.
-func (d *Directory) GetMountSessionID() string {
+// GetMountSessionID returns a value that changes with each boot and, from Linux 6.8, whenever the file system of the entry name,
+// or of d if that is empty, is mounted again. Earlier kernels may reuse a mount's number. It sends no request to a FUSE mount at name.
+func (d *Directory) GetMountSessionID(name string) string {
 	var stat unix.Statx_t
-	const flags, mask = unix.AT_EMPTY_PATH | unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID | unix.STATX_MNT_ID_UNIQUE
-	_ = unix.Statx(d.descriptor, "", flags, mask, &stat) // The number then stays 0.
+	const flags = unix.AT_EMPTY_PATH | unix.AT_STATX_DONT_SYNC | unix.AT_SYMLINK_NOFOLLOW | unix.AT_NO_AUTOMOUNT
+	_ = unix.Statx(d.descriptor, name, flags, unix.STATX_MNT_ID|unix.STATX_MNT_ID_UNIQUE, &stat) // The number then stays 0.
 	return fmt.Sprint(getBootID(), stat.Mnt_id)
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/statcache"
@@ -36,23 +37,32 @@ func DistrustUnsyncedFiles(ctx context.Context, job Job) error {
 	})
 }
 
-// visitMountSessions visits the local mount points and the root.
+// visitMountSessions visits the root, the local mount points, and those of FUSE that are on local file systems.
 func visitMountSessions(job Job, visit func(path string, recorded, current statcache.MountSession) error) error {
 	mountPoints, err := job.Cache.ListMountPoints()
 	if err != nil {
 		return err
 	}
+	slices.Sort(mountPoints)
+	var remotePaths []string
 	for _, path := range append(slices.DeleteFunc(mountPoints, func(path string) bool { return path == "" }), "") {
-		// A network file system may hang, and need not be part of this scan. The root's session covers a reboot.
-		if mount, err := job.Cache.GetMount(path); err != nil {
+		mount, err := job.Cache.GetMount(path)
+		if err != nil {
 			return err
-		} else if path != "" && !mount.IsLocal() {
-			continue
+		}
+		// A network file system may hang, and need not be part of this scan. The root's session covers a reboot.
+		openedPath, name := path, ""
+		if path != "" && !mount.IsLocal() {
+			isNested := slices.ContainsFunc(remotePaths, func(outer string) bool { return names.IsWithin([]byte(path), []byte(outer)) })
+			if remotePaths = append(remotePaths, path); isNested || !mount.IsFUSE() {
+				continue
+			}
+			openedPath, name = dataset.SplitPath(path)
 		}
 		call := job.FileCalls.BeginCall(cmp.Or(path, "."))
 		var current statcache.MountSession
-		if directory, err := job.Root.OpenDirectory(path); err == nil {
-			current = observeMountSession(directory)
+		if directory, err := job.Root.OpenDirectory(openedPath); err == nil {
+			current = observeMountSession(directory, name)
 			directory.Close()
 		}
 		call.End()
@@ -120,9 +130,9 @@ func (s *scanner) beginMountSession(path string, directory *dataset.Directory) e
 	if recorded, err := s.Cache.GetMountSession(path); err != nil || recorded.ID != "" {
 		return err
 	}
-	return s.Cache.SetMountSession(path, observeMountSession(directory))
+	return s.Cache.SetMountSession(path, observeMountSession(directory, ""))
 }
 
-func observeMountSession(directory *dataset.Directory) statcache.MountSession {
-	return statcache.MountSession{LastScanTime: time.Now(), ID: directory.GetMountSessionID()}
+func observeMountSession(directory *dataset.Directory, name string) statcache.MountSession {
+	return statcache.MountSession{LastScanTime: time.Now(), ID: directory.GetMountSessionID(name)}
 }

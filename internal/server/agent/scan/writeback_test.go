@@ -80,8 +80,6 @@ func TestFileThatNoRebootWouldHashAgainIsWrittenBack(t *testing.T) {
 	require.True(t, current.LastScanTime.After(session.LastScanTime))
 }
 
-// An expected failure: see journal/bugs/scanning/power_loss_leaves_stale_hash.md. A kernel before 6.8 that reuses the number of
-// a mount has the same effect.
 func TestRecentFilesAreDistrustedAfterARemountOfFUSEBeneathTheRoot(t *testing.T) {
 	f := newFixture(t, "volume/table")
 	require.NoError(t, f.cache.AddMountPoint("volume"))
@@ -99,7 +97,24 @@ func TestRecentFilesAreDistrustedAfterARemountOfFUSEBeneathTheRoot(t *testing.T)
 		require.NoError(t, err)
 		return !after.IsCurrent(before.Stat)
 	}
-	require.False(t, isDistrusted(unix.FUSE_SUPER_MAGIC), "the expected failure is absent; update the known issues in README.md")
-	require.True(t, isDistrusted(unix.EXT4_SUPER_MAGIC))
-	t.Skip("expected failure: a hash of pages that a FUSE mount has lost stays trusted")
+	require.False(t, isDistrusted(unix.NFS_SUPER_MAGIC))
+	require.True(t, isDistrusted(unix.FUSE_SUPER_MAGIC))
+}
+
+// An expected failure: see journal/bugs/scanning/remounted_fuse_leaves_stale_hash.md.
+func TestRemountWithAReusedNumberIsNoticed(t *testing.T) {
+	f := newFixture(t, "table")
+	before, err := f.cache.GetRecord("table")
+	require.NoError(t, err)
+	root, err := dataset.OpenRoot([]string{"/"}, f.root)
+	require.NoError(t, err)
+	defer root.Close()
+	// A kernel before 6.8 can give a new mount the number of the one that has ended.
+	require.NoError(t, f.cache.SetMountSession("", statcache.MountSession{ID: root.GetMountSessionID(""), LastScanTime: time.Now()}))
+	job := Job{Root: root, Cache: f.cache, WorkCount: &atomic.Uint64{}, FileCalls: &watchdog.FileCalls{}}
+	require.NoError(t, DistrustUnsyncedFiles(t.Context(), job))
+	after, err := f.cache.GetRecord("table")
+	require.NoError(t, err)
+	require.Equal(t, before, after, "the expected failure is absent; update the known issues in README.md")
+	t.Skip("expected failure: a hash of pages that the former mount has lost stays trusted")
 }
