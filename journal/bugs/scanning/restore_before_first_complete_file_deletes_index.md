@@ -16,7 +16,7 @@ would need `--confirm-deletions`.
 
 **Cost.** One open and one `statx` for each ancestor of a deleted path. A directory without an original is listed up to 65,536 entries.
 
-**Not covered.** Another tool's restore within its first file, which looks like new output. A subdirectory that was emptied but kept, or
+**Not covered.** Another tool's restore within its first file, which looks like new output. A subdirectory that was emptied but kept ([fixed later](refilled_directory_is_taken_for_deletions.md)), or
 that has no birth time and gets its former inode number, among other originals. A deletion that a scan has indexed before the restore.
 
 **Tests.** `TestRestoreThatHasBegunDeletesNothing`, `TestDrainedOrRegeneratedDirectoryNeedsNoConfirmation`. Script:

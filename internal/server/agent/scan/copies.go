@@ -15,11 +15,14 @@ import (
 )
 
 // The root or a mount point may be an incomplete copy of what was indexed: after a move, after it was refused as empty, and
-// if its recorded files are there only as what may be copies, or not yet. So may a directory that was created again. An entry that no scan has found in it is deleted only with
+// if its recorded files are there only as what may be copies, or not yet. So may a directory that was created again, or filled again. An entry that no scan has found in it is deleted only with
 // Job.ConfirmDeletions, until a scan of the whole tree finds every entry.
 
 // maxArchiveCheckCount bounds the absent paths of one scan for which a core is asked whether they are archived.
 const maxArchiveCheckCount = 1024
+
+// minRefilledFileCount copies show the restore of a directory that was kept. Fewer may come from a "cp -p" of single files.
+const minRefilledFileCount = 3
 
 var errAbsentFromCopy = errcode.New(errcode.Other, "the directory lacks this path, and may be an incomplete copy or restore: "+
 	"nothing was deleted from the index; copy or fetch it there, or publish with --confirm-deletions")
@@ -30,7 +33,9 @@ type incompleteCopies struct {
 	// ctimeLimits is the result of statcache.Collection.GetCtimeLimits, with this scan's additions.
 	ctimeLimits map[string]int64
 	// directoryChecks has a func() by path, which calls markIfCopied once.
-	directoryChecks   sync.Map
+	directoryChecks sync.Map
+	// refillChecks has the same for markIfRefilled.
+	refillChecks      sync.Map
 	archiveCheckCount atomic.Int64
 }
 
@@ -93,6 +98,42 @@ func (s *scanner) markIfCopied(path string, isNewMount bool) error {
 		return s.markAsCopy(path)
 	}
 	return err
+}
+
+// markIfRefilled calls markAsCopy if the first recorded files beneath path have minRefilledFileCount copies and no original.
+func (s *scanner) markIfRefilled(path string) error {
+	hasOriginal, copyCount, fileCount := false, 0, 0
+	isSkipped := func(filePath string) bool { return s.isBeneathOtherMount(filePath, path) }
+	err := s.probeFiles(path, isSkipped, func(probed probedFile) bool {
+		// Without a record of the examination, nothing tells an original from a copy.
+		if hasOriginal = probed.isOriginal(false) || !probed.IsExamined(); probed.seemsUnchanged() && probed.isLocal {
+			copyCount++
+		}
+		fileCount++
+		return !hasOriginal && fileCount < maxProbedFileCount
+	})
+	if err != nil || hasOriginal || copyCount < minRefilledFileCount {
+		return err
+	}
+	return s.markAsCopy(path)
+}
+
+// checkRefilledAncestors calls markIfRefilled once for each present directory above path.
+func (s *scanner) checkRefilledAncestors(path string, old *statcache.Record) {
+	for i := range len(path) {
+		if path[i] != '/' {
+			continue
+		}
+		check, _ := s.copies.refillChecks.LoadOrStore(path[:i], sync.OnceValue(func() (isPresent bool) {
+			if isPresent = !s.isDirectoryAbsent(path[:i]); isPresent && !s.isUnconfirmed(path, old) {
+				_ = s.markIfRefilled(path[:i]) // A failed cache also refuses the deletion.
+			}
+			return isPresent
+		}))
+		if !check.(func() bool)() {
+			return
+		}
+	}
 }
 
 // isRestoreStarting reports whether the first entries beneath path include a temporary file of a fetch, or whether path is
@@ -186,6 +227,7 @@ func (s *scanner) withholdDeletion(path string, old *statcache.Record) bool {
 		}))
 		check.(func())()
 	}
+	s.checkRefilledAncestors(path, old)
 	if !s.isUnconfirmed(path, old) {
 		return false
 	}

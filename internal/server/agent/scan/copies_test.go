@@ -117,6 +117,38 @@ func TestRestoreThatHasBegunDeletesNothing(t *testing.T) {
 	}
 }
 
+func TestPartlyRefilledDirectoryDeletesNothing(t *testing.T) {
+	for _, hasOriginal := range []bool{false, true} {
+		f := newFixture(t, "original")
+		paths := []string{"runs/1", "runs/2", "runs/3", "runs/4", "runs/5"}
+		for _, path := range paths {
+			f.writeFile(path, 1, 10)
+		}
+		require.NoError(t, f.runScan(Job{}))
+		expected := f.listExpectedEntries()
+		if hasOriginal {
+			paths = paths[:4]
+		}
+		for _, path := range paths {
+			require.NoError(t, os.Remove(f.getPath(path)))
+		}
+		time.Sleep(fineTick)
+		for _, path := range paths[:minRefilledFileCount] {
+			f.writeFile(path, 1, 10)
+		}
+		if hasOriginal {
+			f.requireExactScan(Job{})
+			continue
+		}
+		for range 2 {
+			require.NoError(t, f.runScan(Job{}))
+			require.Equal(t, expected, f.index)
+			require.ElementsMatch(t, paths[minRefilledFileCount:], f.failures)
+		}
+		f.requireExactScan(Job{ConfirmDeletions: true})
+	}
+}
+
 func TestDrainedOrRegeneratedDirectoryNeedsNoConfirmation(t *testing.T) {
 	f := newFixture(t, "output/first", "output/second")
 	require.NoError(t, os.RemoveAll(f.getPath("output")))
