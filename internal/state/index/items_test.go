@@ -71,7 +71,7 @@ func TestEveryPrefixOfAPruningKeepsTheRetainedVersions(t *testing.T) {
 			}
 		}
 		mark := &pb.IndexPruneMark{ProjectId: testProjectID, CollectionId: testCollectionID}
-		require.NoError(t, ScanInvisibleItems(shard.state.Clone(), mark, retained, func(item *pb.IndexPruning_Item) error {
+		require.NoError(t, ScanInvisibleItems(shard.state.Clone(), mark, retained, nil, func(item *pb.IndexPruning_Item) error {
 			require.NoError(t, pruneItems(shard.state, &pb.IndexPruning{Mark: mark, Items: []*pb.IndexPruning_Item{item}}))
 			for i, visibility := range retained {
 				require.Equal(t, expected[i], shard.listItemSizes(visibility))

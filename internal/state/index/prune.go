@@ -24,14 +24,19 @@ func ScanPruneMarks(reader kv.Reader, visit func(*pb.IndexPruneMark) error) erro
 }
 
 // ScanInvisibleItems visits the items under mark whose deletion changes what an ItemCursor reads with
-// none of visibilities, provided that they are deleted in that order. visit may keep its argument.
+// none of visibilities, provided that they are deleted in that order. visit may keep its argument. If isSelected is not nil,
+// the items of the stages that it rejects are ignored.
 func ScanInvisibleItems(
-	reader kv.Reader, mark *pb.IndexPruneMark, visibilities []Visibility, visit func(*pb.IndexPruning_Item) error,
+	reader kv.Reader, mark *pb.IndexPruneMark, visibilities []Visibility, isSelected func(stageID uint64) bool,
+	visit func(*pb.IndexPruning_Item) error,
 ) error {
 	group := pathItems{collectionID: mark.CollectionId}
 	prefix := makeKey(prefixItem, mark.ProjectId, mark.CollectionId)
 	err := kv.ScanPrefix(reader, prefix, func(key, value []byte) error {
 		path, stageID := splitItemKey(key[len(prefix):])
+		if isSelected != nil && !isSelected(stageID) {
+			return nil
+		}
 		if !bytes.Equal(path, group.path) {
 			if err := group.visitInvisible(visibilities, visit); err != nil {
 				return err

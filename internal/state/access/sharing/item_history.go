@@ -97,6 +97,12 @@ func (h *ItemHistory) CoversView(view View) bool {
 	return h != nil && view.ItemVersion <= h.bounds.ItemVersion && view.HoldVersion <= max(h.bounds.HoldVersion, view.ItemVersion)
 }
 
+// IsPublishedBy reports whether the stage with stageID was published, and by no version after maxVersion.
+func (h *ItemHistory) IsPublishedBy(stageID, maxVersion uint64) bool {
+	versions := h.stageVersions[stageID]
+	return len(versions) > 0 && versions[len(versions)-1] <= maxVersion
+}
+
 // GetRecordCount returns the number of stages and paths held, as a measure of memory.
 func (h *ItemHistory) GetRecordCount() int { return h.recordCount }
 

@@ -2,6 +2,7 @@ package projects
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"sync"
@@ -39,8 +40,10 @@ func RunMaintenance(ctx context.Context, core *view.Core) {
 		core.RepeatPass(ctx, expiryInterval, "expire grants", func(ctx context.Context) error { return expireGrants(ctx, core) })
 	})
 	loops.Go(func() {
+		checkpoints := pruneCheckpoints{}
 		core.RepeatPass(ctx, pruneInterval, "prune project items", func(ctx context.Context) error {
-			return pruneShards(ctx, core, time.Unix(0, core.Replica.GetUnixNanos()).Add(-pruneDelay))
+			err := pruneShards(ctx, core, time.Unix(0, core.Replica.GetUnixNanos()).Add(-pruneDelay))
+			return errors.Join(err, checkpoints.pruneChangingProjects(ctx, core, time.Now()))
 		})
 	})
 	core.RepeatPass(ctx, holdInterval, "maintain holds", func(ctx context.Context) error {

@@ -35,18 +35,23 @@ func markForPruning(core *view.Core, project *pb.Project, collection *pb.Collect
 // pruneShards deletes the invisible items of projects that last changed before cutoff, in the
 // shards that this core leads.
 func pruneShards(ctx context.Context, core *view.Core, cutoff time.Time) error {
+	// In one view, an old mark proves that none of its stages is recent.
+	return scanLedMarks(core, func(shard uint32, stateView kv.Reader, mark *pb.IndexPruneMark) error {
+		if mark.TimeNs > cutoff.UnixNano() {
+			return nil
+		}
+		return pruneItems(ctx, core, shard, stateView, mark)
+	})
+}
+
+// scanLedMarks visits the marks of the shards that this core leads, each with the view that has it.
+func scanLedMarks(core *view.Core, visit func(shard uint32, stateView kv.Reader, mark *pb.IndexPruneMark) error) error {
 	for shard := uint32(0); int(raftgroup.GetIndexID(shard)) < core.Replica.GetGroupCount(); shard++ {
 		if !core.Replica.IsLeader(raftgroup.GetIndexID(shard)) {
 			continue
 		}
-		// In one view, an old mark proves that none of its stages is recent.
 		stateView := core.Replica.OpenView(raftgroup.GetIndexID(shard))
-		err := index.ScanPruneMarks(stateView, func(mark *pb.IndexPruneMark) error {
-			if mark.TimeNs > cutoff.UnixNano() {
-				return nil
-			}
-			return pruneItems(ctx, core, shard, stateView, mark)
-		})
+		err := index.ScanPruneMarks(stateView, func(mark *pb.IndexPruneMark) error { return visit(shard, stateView, mark) })
 		stateView.Close()
 		if err != nil {
 			return err
@@ -65,7 +70,7 @@ func pruneItems(ctx context.Context, core *view.Core, shard uint32, stateView kv
 	if err != nil {
 		return err
 	}
-	pruning, pruningBytes := &pb.IndexPruning{Mark: mark}, 0
+	pruning := &pb.IndexPruning{Mark: mark}
 	// A restore may combine this shard with an earlier access state, in which the items are visible.
 	if core.Replica.GetVersion(raftgroup.GetIndexID(shard)) >= version.V4 {
 		project, err := sharing.FindProject(core.Replica.GetReader(raftgroup.Access), mark.ProjectId)
@@ -74,21 +79,32 @@ func pruneItems(ctx context.Context, core *view.Core, shard uint32, stateView kv
 		}
 		pruning.ProjectVersion = max(project.GetItemVersion(), project.GetHoldVersion())
 	}
-	command := &pb.IndexCommand{Command: &pb.IndexCommand_PruneItems{PruneItems: pruning}}
-	err = index.ScanInvisibleItems(stateView, mark, append(visibilities, visibility), func(item *pb.IndexPruning_Item) error {
+	if err := proposePrunings(ctx, core, shard, stateView, pruning, append(visibilities, visibility), nil); err != nil {
+		return err
+	}
+	pruning.IsLast = true
+	return proposePruning(ctx, core, shard, pruning)
+}
+
+// proposePrunings proposes the result of index.ScanInvisibleItems, except for a last batch, which it leaves in pruning.
+func proposePrunings(
+	ctx context.Context, core *view.Core, shard uint32, stateView kv.Reader, pruning *pb.IndexPruning,
+	visibilities []index.Visibility, isSelected func(stageID uint64) bool,
+) error {
+	pruningBytes := 0
+	return index.ScanInvisibleItems(stateView, pruning.Mark, visibilities, isSelected, func(item *pb.IndexPruning_Item) error {
 		pruning.Items = append(pruning.Items, item)
 		if pruningBytes += index.GetItemSize(item.Path); pruningBytes < plannedStageBytes {
 			return nil
 		}
-		err := core.ProposeIndex(ctx, shard, command)
+		err := proposePruning(ctx, core, shard, pruning)
 		pruning.Items, pruningBytes = nil, 0
 		return err
 	})
-	if err != nil {
-		return err
-	}
-	pruning.IsLast = true
-	return core.ProposeIndex(ctx, shard, command)
+}
+
+func proposePruning(ctx context.Context, core *view.Core, shard uint32, pruning *pb.IndexPruning) error {
+	return core.ProposeIndex(ctx, shard, &pb.IndexCommand{Command: &pb.IndexCommand_PruneItems{PruneItems: pruning}})
 }
 
 // abandonUnpublishedStages returns a visibility under which every invisible item of mark in view
@@ -105,7 +121,7 @@ func abandonUnpublishedStages(ctx context.Context, core *view.Core, stateView kv
 		return nil, err
 	}
 	stages := &pb.AbandonedStages{ProjectId: mark.ProjectId}
-	err = index.ScanInvisibleItems(stateView, mark, []index.Visibility{visibility}, func(item *pb.IndexPruning_Item) error {
+	err = index.ScanInvisibleItems(stateView, mark, []index.Visibility{visibility}, nil, func(item *pb.IndexPruning_Item) error {
 		if !visibility.IsPublished(item.StageId) && !slices.Contains(stages.StageIds, item.StageId) {
 			stages.StageIds = append(stages.StageIds, item.StageId)
 		}
