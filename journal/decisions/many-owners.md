@@ -56,7 +56,17 @@ Reads from an origin also pass through its site's gateway, whose machine had an 
 
 **A site's repair was stopped after 281 s.** It had rebuilt 25 of 101 GB, at 90 MB/s, with 12 cores and without originals. At eight bytes moved for each byte of data, their links allow about 500 MB/s.
 So it ran at **over five times the limit**, where the target is 1.3. Uplinks averaged 30 of 150 Mbit/s. That is near repair's default share of a busy link, a quarter, so the
-probes and the index load may have counted as foreground traffic. This is not traced.
+probes and the index load may have counted as foreground traffic.
+
+That guess was tested later in virtual time: seven sites with links of 80 Mbit/s and round trips of 40 ms, 50 stripes of 8 MiB without originals, and one lost site. One run each:
+
+| Stores at each site | Lost groups | Time | At half of the links, their maximum | Foreground traffic that the cores counted | Mean headroom, of 1 |
+|--:|--:|--:|--:|--:|--:|
+| 1 | 42 | 17 s | 11.7 s | 0 | 0.94 |
+| 12 | 41 | 17 s | 11.5 s | 0 | 0.95 |
+
+So repair does not take other repairs or the probes for foreground traffic, and the number of stores alone does not slow it. The run had no index load, and one link for each site.
+On the machines each had its own link, and the core shared one with a store and the index load. Queueing there would delay all of that core's probes, and so keep the whole site at a quarter. That is not measured.
 
 ## What each change gained
 

@@ -20,9 +20,9 @@ func (p *Planner) listRestrictedSites(stripe *pb.Stripe) map[string]bool {
 	return isRestricted
 }
 
-// isDeletionImminent reports whether a site is about to confirm a deletion of stripe, as after an exchange. It may
+// IsDeletionImminent reports whether a site is about to confirm a deletion of stripe, as after an exchange. It may
 // then be a target.
-func (p *Planner) isDeletionImminent(stripe *pb.Stripe) bool {
+func (p *Planner) IsDeletionImminent(stripe *pb.Stripe) bool {
 	isRestricted := p.listRestrictedSites(stripe)
 	return slices.ContainsFunc(listPlacements(stripe, p.Table), func(placement groupPlacement) bool {
 		site := p.Table.GetSite(placement.group.Site)
@@ -46,7 +46,7 @@ func (p *Planner) isDeletionPostponed(stripe *pb.Stripe, retired groupPlacement)
 func (p *Planner) PlanExchange(
 	stripe *pb.Stripe, blockedIndex int, fragmentBytes uint64, isExcluded func(groupIndex int, site string) bool,
 ) (groupIndex int, target *pb.Group) {
-	if p.isDeletionImminent(stripe) {
+	if p.IsDeletionImminent(stripe) {
 		return 0, nil
 	}
 	planAtSite := func(stripe *pb.Stripe, groupIndex int, site string) []*pb.Group {

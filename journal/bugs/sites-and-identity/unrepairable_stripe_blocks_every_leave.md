@@ -1,4 +1,4 @@
-# One unrepairable stripe blocks every site's leave (open)
+# One unrepairable stripe blocks every site's leave
 
 **Found by** a tester (a model).
 
@@ -6,6 +6,9 @@
 
 **Cause.** `checkStoresWereRead` waits for every store that has a group, including one that was lost before the leave began.
 
-**Fix.** None is recorded.
+**Fix.** Once the leaving site has no fragment left on a working disk, the check skips the stores that are lost or beyond their grace period. Keeping empty disks cannot help those.
+Comparing the times of the outage and of the leave was rejected, since an outage of the leaving site restarts its state's time.
 
-**Test.** `test/knownissues/hang/unrepairable_stripe_blocks_every_leave.py`, which is expected to fail.
+**Cost.** A site can leave although it could have taken a lost group again.
+
+**Test.** `TestSiteLeavesBesideAStripeWithoutATarget`.

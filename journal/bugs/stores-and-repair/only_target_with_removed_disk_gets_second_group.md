@@ -16,3 +16,13 @@ that command. The promised recovery includes the command.
 
 **Tests.** `TestOnlyTargetGetsASecondGroupOnlyAfterAnErasureOrWithoutMargin` and `TestFailingExchangeGivesNoSiteASecondGroup`,
 which replace the tests of the earlier behaviour.
+
+**Later: fewer repairs wait.** The earlier promise was a recovery without `disk remove --erased`. Three more cases now keep it:
+
+- Repair evicts from a full legal site, and retries a failing one. Before, the site with the removed disk [hid both](paused_site_blocks_repair_at_other_legal_site.md).
+- An exchange is tried also if the only other target keeps failing.
+- The owner's agent [rewrites](stripe_stays_degraded_after_lowered_pledges.md) a stripe whose lost group has no target. No site has an old fragment of the new stripe.
+
+Longer chains of exchanges gain nothing: a site that may take two groups of a stripe may take any, so the lost group could go there directly.
+What remains is a stripe without an exchange whose owner's agent is away, or a leaving site's stripe. There the only choices are a second group at the site or waiting,
+and no program can tell a dead disk from a detached one.

@@ -1,4 +1,4 @@
-# A store that stays down counts as room for repair (open)
+# A store that stays down counts as room for repair
 
 **Found by** a tester (a model), on 359f116d.
 
@@ -6,6 +6,9 @@
 
 **Cause.** The grace period turns a silent site into a lost one, but not a silent store, so `countUsableBytes` keeps counting its disks.
 
-**Fix.** None has been attempted.
+**Fix.** The core that plans a stripe marks the disks of every store beyond its grace period as failed in its private table. That needs no federation version.
+Recording the store as lost was rejected: that also gives up its copies for other commands, and an unreadable store that still reports would undo it at once.
 
-**Test.** `test/knownissues/hang/dead_store_counts_as_repair_room.py`, which is expected to fail.
+**Cost.** Such a region refuses writes earlier. The state machine still counts the store, so reservations that are planned at the same moment can exceed the limit by their own size.
+
+**Test.** `TestStoreBeyondItsGracePeriodIsNoRoomForRepair`.

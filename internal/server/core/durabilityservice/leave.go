@@ -15,6 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
+	"github.com/fedstore/fedstore/internal/state/repair"
 )
 
 // completeLeaves retires a leaving site that holds no fragment, vote or key share. The table
@@ -72,7 +73,11 @@ func (s *service) checkLeave(ctx context.Context, state local.Snapshot, leavingS
 			return err
 		}
 	}
-	err = s.health.CheckMovedGroupsWereRead(ctx, state.Table, leavingSite)
+	exemptStores, err := s.listExemptStores(state, state.Table.GetSite(leavingSite))
+	if err != nil {
+		return err
+	}
+	err = s.health.CheckMovedGroupsWereRead(ctx, state.Table, leavingSite, exemptStores)
 	if hasCheckedDeparture(s.trust.GetRegistry(), leavingSite) {
 		// This core may have no link to a group's leader or to a key holder.
 		return cmp.Or(err, s.checkKeyHolders(registry, leavingSite))
@@ -86,6 +91,17 @@ func (s *service) checkLeave(ctx context.Context, state local.Snapshot, leavingS
 		}
 	}
 	return err
+}
+
+// listExemptStores returns the stores for which the departure of site does not wait. An overdue store may keep a group
+// that has no target indefinitely, which the disks of site can replace only while they have fragments.
+func (s *service) listExemptStores(state local.Snapshot, site *pb.StorageSite) ([]*pb.StorageStore, error) {
+	for _, store := range site.GetStores() {
+		if deletions, err := stripestate.ListStoreDeletions(state, site, store, 1); len(deletions) > 0 || err != nil {
+			return nil, err
+		}
+	}
+	return repair.ListOverdueStores(state, state.Table, s.replica.GetUnixNanos())
 }
 
 // hasCheckedDeparture reports whether a core has passed checkLeave for siteName and recorded its departure. In
@@ -144,19 +160,51 @@ func (s *service) getLeaveBlocker(ctx context.Context, state local.Snapshot, sit
 	if site := s.trust.GetSite(siteName); !site.GetRetired() || site.GetIsLeavePending() {
 		return "the departure of " + siteName + " is not recorded yet"
 	}
+	if err := checkDisksErased(state, state.Table.GetSite(siteName)); err != nil && s.trust.GetSite(siteName).ExpulsionIndex == 0 {
+		return err.Error()
+	}
 	return ""
+}
+
+// checkDisksErased fails while a disk of a lost store of site has a queued deletion. The departure does not wait for
+// such a disk, but every narrowing of its stripes does.
+func checkDisksErased(state local.Snapshot, site *pb.StorageSite) error {
+	var diskIDs []uint64
+	for _, store := range site.GetStores() {
+		if !placement.IsStoreLost(store) {
+			continue
+		}
+		for _, disk := range store.Disks {
+			hasDeletions, err := keyspace.HasKeyWithPrefix(state, keyspace.EncodeKey(keyspace.PrefixDeletion, uint64(store.Id), disk.Id))
+			if err != nil {
+				return err
+			}
+			if hasDeletions {
+				diskIDs = append(diskIDs, disk.Id)
+			}
+		}
+	}
+	if len(diskIDs) == 0 {
+		return nil
+	}
+	return errcode.New(errcode.Unavailable, "%s has left, but its disks %d have not confirmed the deletion of their fragments, "+
+		"for which narrowings wait; erase each, and run 'fedstore disk remove DISK_ID --erased'", site.Name, diskIDs)
 }
 
 var errQueuedDeletions = errcode.New(errcode.Unavailable, "the site's stores are still deleting its fragments")
 
-// checkDeletionsConfirmed fails while a running store of site has a queued deletion. Nothing could confirm it after
-// the departure, and narrowings would wait for it.
+// checkDeletionsConfirmed fails while a working disk of site has a queued deletion, unless the site is offline. Nothing
+// could confirm it after the departure, and narrowings would wait for it.
 func checkDeletionsConfirmed(state local.Snapshot, site *pb.StorageSite) error {
+	if !placement.IsOnline(site.GetState()) {
+		return nil
+	}
 	for _, store := range site.GetStores() {
-		if !placement.IsStoreOnline(site, store) {
-			continue
-		}
-		if deletions, err := stripestate.ListStoreDeletions(state, site, store, 1); len(deletions) > 0 || err != nil {
+		switch deletions, err := stripestate.ListStoreDeletions(state, site, store, 1); {
+		case len(deletions) > 0 && store.Down:
+			return errcode.New(errcode.Unavailable, "store %s is down, and has fragments to delete; start it, or run "+
+				"'fedstore node declare-lost %s'", store.Name, store.Name)
+		case len(deletions) > 0 || err != nil:
 			return cmp.Or(err, errQueuedDeletions)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/placement"
+	"github.com/fedstore/fedstore/internal/state/repair"
 )
 
 const (
@@ -102,7 +103,10 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 
 	status.LeaveBlocker = s.getLeaveBlocker(ctx, state, writerSite)
 
-	// Last, because the trial plan charges the table.
+	// Last, because the trial plan changes the table.
+	if err := repair.FailOverdueStores(state, state.Table, s.replica.GetUnixNanos()); err != nil {
+		return nil, err
+	}
 	planner := placement.Planner{Table: state.Table, Random: local.NewRandom()}
 	region := local.GetDefaultRegion(state.Table, writerSite)
 	trial := &pb.Stripe{Region: region, PayloadSize: getTrialSize(state.Table, region), CountsAllocatedBytes: true}

@@ -56,6 +56,8 @@ type CompactionPlanner struct {
 	DueNanos int64
 	// Placement makes trial plans, which it charges to its table.
 	Placement placement.Planner
+	// IsUnrepairable, if set, reports whether a stripe has a lost group that no site can take.
+	IsUnrepairable func(stripeID uint64) (bool, error)
 
 	// CleanStripeIDs have a garbage mark, but no garbage.
 	CleanStripeIDs []uint64
@@ -80,8 +82,10 @@ func (p *CompactionPlanner) Plan() (*pb.PlanCompactionResponse, error) {
 		return nil, err
 	}
 	p.lastStripeID = cmp.Or(p.Request.LastStripeId, header.LastStripeId)
-	// A merge removes garbage too, so it goes first.
-	steps := []func() error{p.selectSmallStripes, p.selectGarbage, p.selectNarrowStripe, p.selectUnsaltedStripes}
+	// A merge removes garbage too, so it precedes selectGarbage.
+	steps := []func() error{
+		p.selectUnrepairableStripe, p.selectSmallStripes, p.selectGarbage, p.selectNarrowStripe, p.selectUnsaltedStripes,
+	}
 	if p.Request.Narrowing != nil {
 		steps = []func() error{p.selectWiderStripes}
 	}

@@ -3,6 +3,7 @@ package health
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -136,14 +137,16 @@ func (m *Monitor) ApplyTally(ctx context.Context, table *keyspace.SiteTable, tal
 }
 
 // checkStoresWereRead requires that every store with a group, which may be a moved one, is online and
-// confirmed, and was read within maxAge.
-func checkStoresWereRead(table *keyspace.SiteTable, tally ProbeTally, maxAge time.Duration) error {
+// confirmed, and was read within maxAge. It skips exemptStores.
+func checkStoresWereRead(
+	table *keyspace.SiteTable, tally ProbeTally, maxAge time.Duration, exemptStores ...*pb.StorageStore,
+) error {
 	var unproven error
 	for _, site := range table.Sites {
 		for _, store := range site.Stores {
 			target := GetStoreTarget(site.Name, store.Name, store.Address)
 			switch {
-			case stripestate.GetSharedStripeCount(store, store) == 0:
+			case stripestate.GetSharedStripeCount(store, store) == 0, slices.Contains(exemptStores, store):
 			case !placement.IsStoreOnline(site, store):
 				return errcode.New(errcode.Unavailable, "%s may hold moved groups, and is down or unreadable", target)
 			case stripestate.HasUnconfirmedDisk(store):
@@ -158,7 +161,9 @@ func checkStoresWereRead(table *keyspace.SiteTable, tally ProbeTally, maxAge tim
 }
 
 // CheckMovedGroupsWereRead is checkStoresWereRead for the time since emptySite has held no fragment.
-func (m *Monitor) CheckMovedGroupsWereRead(ctx context.Context, table *keyspace.SiteTable, emptySite string) error {
+func (m *Monitor) CheckMovedGroupsWereRead(
+	ctx context.Context, table *keyspace.SiteTable, emptySite string, exemptStores []*pb.StorageStore,
+) error {
 	emptyDuration := m.prober.getEmptyDuration(emptySite)
-	return checkStoresWereRead(table, m.collectProbeResults(ctx, table), emptyDuration)
+	return checkStoresWereRead(table, m.collectProbeResults(ctx, table), emptyDuration, exemptStores...)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/placement"
+	"github.com/fedstore/fedstore/internal/state/repair"
 )
 
 // PlanCompaction implements pb.CompactionsServer.
@@ -72,6 +73,9 @@ func (s *Service) planCompaction(
 		RegionRules: rules, Request: request,
 		DueNanos:  s.replica.GetUnixNanos() - int64(compactiontime.GetGarbageDelay(s.trust.GetRegistry())),
 		Placement: placement.Planner{Table: state.Table, Random: local.NewRandom(), OwnerSite: collection.AgentSite},
+	}
+	if planner.IsUnrepairable, err = repair.NewUnrepairableCheck(state, planner.Placement, s.replica.GetUnixNanos()); err != nil {
+		return nil, nil, err
 	}
 	response, err := planner.Plan()
 	command := &pb.DurabilityCommand{}

@@ -9,6 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
+	"github.com/fedstore/fedstore/internal/state/repair"
 )
 
 // addCompactionSources gives the stripes of reservation the key of their sources, under which their capsules are.
@@ -38,6 +39,9 @@ func (s *Service) proposePlan(ctx context.Context, plan func(local.Snapshot) (*p
 		}
 		defer state.Close()
 		table = state.Table
+		if err := repair.FailOverdueStores(state, table, s.replica.GetUnixNanos()); err != nil {
+			return nil, err
+		}
 		return plan(state)
 	}
 	for attemptCount := 1; ; attemptCount++ {
