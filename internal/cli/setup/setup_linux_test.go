@@ -35,12 +35,13 @@ const testTimeout = 2 * time.Minute
 type harness struct {
 	t         *testing.T
 	directory string
-	subnet    string
+	// subnet precedes a site's number, which gives the hosts from 201 on. No simulation has those.
+	subnet string
 }
 
 func newHarness(t *testing.T) *harness {
 	t.Parallel()
-	return &harness{t: t, directory: t.TempDir(), subnet: fmt.Sprintf("127.%d.%d.", 1+rand.N(254), rand.N(255))}
+	return &harness{t: t, directory: t.TempDir(), subnet: fmt.Sprintf("127.%d.%d.20", 1+rand.N(254), rand.N(255))}
 }
 
 func (h *harness) getPath(parts ...string) string {
