@@ -2,6 +2,8 @@ package format
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,4 +35,19 @@ func runJobCommands(t *testing.T, federation *simtest.Federation) {
 	// The agent's next listing finds the fenced schedule, and has its end logged.
 	federation.RunAsUser(t, ownerSite, "protect", "scheduled:", "--every", "1h")
 	federation.RunAsUser(t, ownerSite, "protect", "scheduled:", "--every", "off")
+	runDuplicateUpdates(t, federation)
+}
+
+// runDuplicateUpdates records a duplicate of a project's item, and then its absence.
+func runDuplicateUpdates(t *testing.T, federation *simtest.Federation) {
+	root := federation.WriteFiles(t, "duplicated", map[string][]byte{"saved/file": fileVersions[0]})
+	federation.RunAsUser(t, ownerSite, "publish", root, "--name", "duplicated")
+	federation.RunAsUser(t, ownerSite, "project", "create", "duplicates")
+	federation.RunAsUser(t, ownerSite, "project", "add", "duplicates", "duplicated:")
+	schedule := []string{"protect", "duplicated:saved", "--every", "1h", "--update-project", "duplicates"}
+	require.NoError(t, os.Link(filepath.Join(root, "saved/file"), filepath.Join(root, "unsaved")))
+	federation.RunAsUser(t, ownerSite, schedule...)
+	require.NoError(t, os.Remove(filepath.Join(root, "unsaved")))
+	federation.RunAsUser(t, ownerSite, schedule...)
+	federation.RunAsUser(t, ownerSite, "protect", "duplicated:saved", "--every", "off")
 }

@@ -58,6 +58,7 @@ var unorderedVariants = map[string]string{
 		confirm_deletions clear_garbage_marks delete_replaced_stripes approve_release prune_items
 		sync_usage fence_sweep mark_project_items change_link_targets`,
 	"it needs a token or a generation that the opposite command invalidates": `join_site redeem_token register_publisher`,
+	"it changes no item, and each update of a schedule replaces it":          `record_duplicates`,
 	"it has no opposite": `create_federation freeze_project begin_epoch`,
 	"Apply checks that it is due": `complete_leave expire_grants summarize_stripes begin_sweep sweep_paths sweep_blobs
 		finish_sweep charge_trailers`,

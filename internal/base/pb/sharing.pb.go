@@ -152,6 +152,7 @@ type SharingCommand struct {
 	//	*SharingCommand_DeleteProject
 	//	*SharingCommand_AddGuest
 	//	*SharingCommand_SetGuestPolicy
+	//	*SharingCommand_RecordDuplicates
 	Command isSharingCommand_Command `protobuf_oneof:"command"`
 	// The caller, if any. The command fails if its credentials are revoked.
 	Actor *Subject `protobuf:"bytes,16,opt,name=actor,proto3" json:"actor,omitempty"`
@@ -420,6 +421,15 @@ func (x *SharingCommand) GetSetGuestPolicy() GuestPolicy {
 	return GuestPolicy_GUEST_POLICY_DEFAULT
 }
 
+func (x *SharingCommand) GetRecordDuplicates() *ItemDuplicates {
+	if x != nil {
+		if x, ok := x.Command.(*SharingCommand_RecordDuplicates); ok {
+			return x.RecordDuplicates
+		}
+	}
+	return nil
+}
+
 func (x *SharingCommand) GetActor() *Subject {
 	if x != nil {
 		return x.Actor
@@ -545,6 +555,10 @@ type SharingCommand_SetGuestPolicy struct {
 	SetGuestPolicy GuestPolicy `protobuf:"varint,305,opt,name=set_guest_policy,json=setGuestPolicy,proto3,enum=fedstore.v1.GuestPolicy,oneof"`
 }
 
+type SharingCommand_RecordDuplicates struct {
+	RecordDuplicates *ItemDuplicates `protobuf:"bytes,520,opt,name=record_duplicates,json=recordDuplicates,proto3,oneof"`
+}
+
 func (*SharingCommand_RegisterCollection) isSharingCommand_Command() {}
 
 func (*SharingCommand_UnpublishCollection) isSharingCommand_Command() {}
@@ -589,6 +603,81 @@ func (*SharingCommand_AddGuest) isSharingCommand_Command() {}
 
 func (*SharingCommand_SetGuestPolicy) isSharingCommand_Command() {}
 
+func (*SharingCommand_RecordDuplicates) isSharingCommand_Command() {}
+
+// ItemDuplicates lists the items of one collection whose content and mtime a schedule's update has also found at unsaved
+// paths, while their originals existed. It tells the deletion of such an item from a rename.
+type ItemDuplicates struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId uint64                 `protobuf:"varint,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	// XXH64 of each path, ascending.
+	PathHashes []uint64 `protobuf:"fixed64,2,rep,packed,name=path_hashes,json=pathHashes,proto3" json:"path_hashes,omitempty"`
+	// The number of unsaved paths for each element of path_hashes.
+	Counts []uint32 `protobuf:"varint,3,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	// There were too many items to list, so any item may have a duplicate.
+	IsOverflowed  bool `protobuf:"varint,4,opt,name=is_overflowed,json=isOverflowed,proto3" json:"is_overflowed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ItemDuplicates) Reset() {
+	*x = ItemDuplicates{}
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ItemDuplicates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ItemDuplicates) ProtoMessage() {}
+
+func (x *ItemDuplicates) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ItemDuplicates.ProtoReflect.Descriptor instead.
+func (*ItemDuplicates) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ItemDuplicates) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *ItemDuplicates) GetPathHashes() []uint64 {
+	if x != nil {
+		return x.PathHashes
+	}
+	return nil
+}
+
+func (x *ItemDuplicates) GetCounts() []uint32 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *ItemDuplicates) GetIsOverflowed() bool {
+	if x != nil {
+		return x.IsOverflowed
+	}
+	return false
+}
+
 // SharingResult is the result of a SharingCommand. project omits its grants.
 type SharingResult struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -616,7 +705,7 @@ type SharingResult struct {
 
 func (x *SharingResult) Reset() {
 	*x = SharingResult{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[1]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +717,7 @@ func (x *SharingResult) String() string {
 func (*SharingResult) ProtoMessage() {}
 
 func (x *SharingResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[1]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +730,7 @@ func (x *SharingResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharingResult.ProtoReflect.Descriptor instead.
 func (*SharingResult) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{1}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SharingResult) GetCollection() *Collection {
@@ -745,7 +834,7 @@ type TransferApproval struct {
 
 func (x *TransferApproval) Reset() {
 	*x = TransferApproval{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[2]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +846,7 @@ func (x *TransferApproval) String() string {
 func (*TransferApproval) ProtoMessage() {}
 
 func (x *TransferApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[2]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +859,7 @@ func (x *TransferApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferApproval.ProtoReflect.Descriptor instead.
 func (*TransferApproval) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{2}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TransferApproval) GetSite() string {
@@ -823,7 +912,7 @@ type CollectionOptions struct {
 
 func (x *CollectionOptions) Reset() {
 	*x = CollectionOptions{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[3]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +924,7 @@ func (x *CollectionOptions) String() string {
 func (*CollectionOptions) ProtoMessage() {}
 
 func (x *CollectionOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[3]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +937,7 @@ func (x *CollectionOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionOptions.ProtoReflect.Descriptor instead.
 func (*CollectionOptions) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{3}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CollectionOptions) GetAgentSite() string {
@@ -903,7 +992,7 @@ type ProjectPath struct {
 
 func (x *ProjectPath) Reset() {
 	*x = ProjectPath{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[4]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1004,7 @@ func (x *ProjectPath) String() string {
 func (*ProjectPath) ProtoMessage() {}
 
 func (x *ProjectPath) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[4]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1017,7 @@ func (x *ProjectPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectPath.ProtoReflect.Descriptor instead.
 func (*ProjectPath) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{4}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ProjectPath) GetCollection() string {
@@ -965,7 +1054,7 @@ type ProjectStage struct {
 
 func (x *ProjectStage) Reset() {
 	*x = ProjectStage{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[5]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1066,7 @@ func (x *ProjectStage) String() string {
 func (*ProjectStage) ProtoMessage() {}
 
 func (x *ProjectStage) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[5]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1079,7 @@ func (x *ProjectStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectStage.ProtoReflect.Descriptor instead.
 func (*ProjectStage) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ProjectStage) GetId() uint64 {
@@ -1061,7 +1150,7 @@ type SweepFence struct {
 
 func (x *SweepFence) Reset() {
 	*x = SweepFence{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[6]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1162,7 @@ func (x *SweepFence) String() string {
 func (*SweepFence) ProtoMessage() {}
 
 func (x *SweepFence) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[6]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1175,7 @@ func (x *SweepFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepFence.ProtoReflect.Descriptor instead.
 func (*SweepFence) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{6}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SweepFence) GetCollectionId() uint64 {
@@ -1115,7 +1204,7 @@ type AbandonedStages struct {
 
 func (x *AbandonedStages) Reset() {
 	*x = AbandonedStages{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[7]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1216,7 @@ func (x *AbandonedStages) String() string {
 func (*AbandonedStages) ProtoMessage() {}
 
 func (x *AbandonedStages) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[7]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1229,7 @@ func (x *AbandonedStages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonedStages.ProtoReflect.Descriptor instead.
 func (*AbandonedStages) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{7}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AbandonedStages) GetProjectId() uint64 {
@@ -1168,7 +1257,7 @@ type ProjectRemoval struct {
 
 func (x *ProjectRemoval) Reset() {
 	*x = ProjectRemoval{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[8]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1269,7 @@ func (x *ProjectRemoval) String() string {
 func (*ProjectRemoval) ProtoMessage() {}
 
 func (x *ProjectRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[8]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1282,7 @@ func (x *ProjectRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectRemoval.ProtoReflect.Descriptor instead.
 func (*ProjectRemoval) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{8}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProjectRemoval) GetPaths() []*ProjectPath {
@@ -1229,7 +1318,7 @@ type Tag struct {
 
 func (x *Tag) Reset() {
 	*x = Tag{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[9]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1330,7 @@ func (x *Tag) String() string {
 func (*Tag) ProtoMessage() {}
 
 func (x *Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[9]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1343,7 @@ func (x *Tag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tag.ProtoReflect.Descriptor instead.
 func (*Tag) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{9}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Tag) GetName() string {
@@ -1318,7 +1407,7 @@ type HeldVersion struct {
 
 func (x *HeldVersion) Reset() {
 	*x = HeldVersion{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[10]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1419,7 @@ func (x *HeldVersion) String() string {
 func (*HeldVersion) ProtoMessage() {}
 
 func (x *HeldVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[10]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1432,7 @@ func (x *HeldVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldVersion.ProtoReflect.Descriptor instead.
 func (*HeldVersion) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{10}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HeldVersion) GetAttemptId() uint64 {
@@ -1371,7 +1460,7 @@ type ItemConfirmation struct {
 
 func (x *ItemConfirmation) Reset() {
 	*x = ItemConfirmation{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[11]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1472,7 @@ func (x *ItemConfirmation) String() string {
 func (*ItemConfirmation) ProtoMessage() {}
 
 func (x *ItemConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[11]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1485,7 @@ func (x *ItemConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemConfirmation.ProtoReflect.Descriptor instead.
 func (*ItemConfirmation) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{11}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ItemConfirmation) GetPaths() []*ProjectPath {
@@ -1417,7 +1506,7 @@ type ProjectWithdrawal struct {
 
 func (x *ProjectWithdrawal) Reset() {
 	*x = ProjectWithdrawal{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[12]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1518,7 @@ func (x *ProjectWithdrawal) String() string {
 func (*ProjectWithdrawal) ProtoMessage() {}
 
 func (x *ProjectWithdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[12]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1531,7 @@ func (x *ProjectWithdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectWithdrawal.ProtoReflect.Descriptor instead.
 func (*ProjectWithdrawal) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{12}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ProjectWithdrawal) GetTagId() uint64 {
@@ -1477,7 +1566,7 @@ type ProjectItemChange struct {
 
 func (x *ProjectItemChange) Reset() {
 	*x = ProjectItemChange{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[13]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1578,7 @@ func (x *ProjectItemChange) String() string {
 func (*ProjectItemChange) ProtoMessage() {}
 
 func (x *ProjectItemChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[13]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1591,7 @@ func (x *ProjectItemChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectItemChange.ProtoReflect.Descriptor instead.
 func (*ProjectItemChange) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{13}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProjectItemChange) GetStageId() uint64 {
@@ -1574,7 +1663,7 @@ type Collection struct {
 
 func (x *Collection) Reset() {
 	*x = Collection{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[14]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1675,7 @@ func (x *Collection) String() string {
 func (*Collection) ProtoMessage() {}
 
 func (x *Collection) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[14]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1688,7 @@ func (x *Collection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collection.ProtoReflect.Descriptor instead.
 func (*Collection) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{14}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Collection) GetId() uint64 {
@@ -1721,7 +1810,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[15]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1822,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[15]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1835,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{15}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Grant) GetUser() string {
@@ -1815,7 +1904,7 @@ type UserGroup struct {
 
 func (x *UserGroup) Reset() {
 	*x = UserGroup{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[16]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1916,7 @@ func (x *UserGroup) String() string {
 func (*UserGroup) ProtoMessage() {}
 
 func (x *UserGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[16]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1929,7 @@ func (x *UserGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserGroup.ProtoReflect.Descriptor instead.
 func (*UserGroup) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{16}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UserGroup) GetId() uint64 {
@@ -1899,7 +1988,7 @@ type Guest struct {
 
 func (x *Guest) Reset() {
 	*x = Guest{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[17]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +2000,7 @@ func (x *Guest) String() string {
 func (*Guest) ProtoMessage() {}
 
 func (x *Guest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[17]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +2013,7 @@ func (x *Guest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guest.ProtoReflect.Descriptor instead.
 func (*Guest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{17}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Guest) GetSecretHash() []byte {
@@ -2000,7 +2089,7 @@ type ProjectDescription struct {
 
 func (x *ProjectDescription) Reset() {
 	*x = ProjectDescription{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[18]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2101,7 @@ func (x *ProjectDescription) String() string {
 func (*ProjectDescription) ProtoMessage() {}
 
 func (x *ProjectDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[18]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2114,7 @@ func (x *ProjectDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectDescription.ProtoReflect.Descriptor instead.
 func (*ProjectDescription) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{18}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProjectDescription) GetTitle() string {
@@ -2088,7 +2177,7 @@ type DescriptionChange struct {
 
 func (x *DescriptionChange) Reset() {
 	*x = DescriptionChange{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[19]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2189,7 @@ func (x *DescriptionChange) String() string {
 func (*DescriptionChange) ProtoMessage() {}
 
 func (x *DescriptionChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[19]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2202,7 @@ func (x *DescriptionChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescriptionChange.ProtoReflect.Descriptor instead.
 func (*DescriptionChange) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{19}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DescriptionChange) GetValues() *ProjectDescription {
@@ -2163,7 +2252,7 @@ type Project struct {
 
 func (x *Project) Reset() {
 	*x = Project{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[20]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2264,7 @@ func (x *Project) String() string {
 func (*Project) ProtoMessage() {}
 
 func (x *Project) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[20]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2277,7 @@ func (x *Project) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Project.ProtoReflect.Descriptor instead.
 func (*Project) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{20}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Project) GetId() uint64 {
@@ -2306,7 +2395,7 @@ type ProjectItemChange_Removal struct {
 
 func (x *ProjectItemChange_Removal) Reset() {
 	*x = ProjectItemChange_Removal{}
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[21]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2407,7 @@ func (x *ProjectItemChange_Removal) String() string {
 func (*ProjectItemChange_Removal) ProtoMessage() {}
 
 func (x *ProjectItemChange_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_sharing_proto_msgTypes[21]
+	mi := &file_fedstore_v1_sharing_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2420,7 @@ func (x *ProjectItemChange_Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectItemChange_Removal.ProtoReflect.Descriptor instead.
 func (*ProjectItemChange_Removal) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{13, 0}
+	return file_fedstore_v1_sharing_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *ProjectItemChange_Removal) GetCollectionId() uint64 {
@@ -2352,7 +2441,7 @@ var File_fedstore_v1_sharing_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\n" +
-	"\x19fedstore/v1/sharing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x19fedstore/v1/options.proto\"\x93\r\n" +
+	"\x19fedstore/v1/sharing.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\x1a\x1bfedstore/v1/mirroring.proto\x1a\x19fedstore/v1/options.proto\"\xe6\r\n" +
 	"\x0eSharingCommand\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -2382,13 +2471,20 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\x10describe_project\x18\xae\x02 \x01(\v2\x1e.fedstore.v1.DescriptionChangeB\x04\x88\xb5\x18\x04H\x00R\x0fdescribeProject\x12B\n" +
 	"\x0edelete_project\x18\xaf\x02 \x01(\v2\x12.fedstore.v1.EmptyB\x04\x88\xb5\x18\x04H\x00R\rdeleteProject\x128\n" +
 	"\tadd_guest\x18\xb0\x02 \x01(\v2\x12.fedstore.v1.GrantB\x04\x88\xb5\x18\x04H\x00R\baddGuest\x12K\n" +
-	"\x10set_guest_policy\x18\xb1\x02 \x01(\x0e2\x18.fedstore.v1.GuestPolicyB\x04\x88\xb5\x18\x04H\x00R\x0esetGuestPolicy\x12*\n" +
+	"\x10set_guest_policy\x18\xb1\x02 \x01(\x0e2\x18.fedstore.v1.GuestPolicyB\x04\x88\xb5\x18\x04H\x00R\x0esetGuestPolicy\x12Q\n" +
+	"\x11record_duplicates\x18\x88\x04 \x01(\v2\x1b.fedstore.v1.ItemDuplicatesB\x04\x88\xb5\x18\x05H\x00R\x10recordDuplicates\x12*\n" +
 	"\x05actor\x18\x10 \x01(\v2\x14.fedstore.v1.SubjectR\x05actor\x12#\n" +
 	"\n" +
 	"keeps_role\x18n \x01(\bB\x04\x88\xb5\x18\x02R\tkeepsRole\x12'\n" +
 	"\fkeeps_expiry\x18o \x01(\bB\x04\x88\xb5\x18\x02R\vkeepsExpiry\x121\n" +
 	"\x11removes_snapshots\x18q \x01(\bB\x04\x88\xb5\x18\x04R\x10removesSnapshotsB\t\n" +
-	"\acommand\"\xc0\x04\n" +
+	"\acommand\"\x93\x01\n" +
+	"\x0eItemDuplicates\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x04R\fcollectionId\x12\x1f\n" +
+	"\vpath_hashes\x18\x02 \x03(\x06R\n" +
+	"pathHashes\x12\x16\n" +
+	"\x06counts\x18\x03 \x03(\rR\x06counts\x12#\n" +
+	"\ris_overflowed\x18\x04 \x01(\bR\fisOverflowed\"\xc0\x04\n" +
 	"\rSharingResult\x127\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\v2\x17.fedstore.v1.CollectionR\n" +
@@ -2573,85 +2669,87 @@ func file_fedstore_v1_sharing_proto_rawDescGZIP() []byte {
 }
 
 var file_fedstore_v1_sharing_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fedstore_v1_sharing_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_fedstore_v1_sharing_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_fedstore_v1_sharing_proto_goTypes = []any{
 	(GrantRole)(0),                    // 0: fedstore.v1.GrantRole
 	(GuestPolicy)(0),                  // 1: fedstore.v1.GuestPolicy
 	(*SharingCommand)(nil),            // 2: fedstore.v1.SharingCommand
-	(*SharingResult)(nil),             // 3: fedstore.v1.SharingResult
-	(*TransferApproval)(nil),          // 4: fedstore.v1.TransferApproval
-	(*CollectionOptions)(nil),         // 5: fedstore.v1.CollectionOptions
-	(*ProjectPath)(nil),               // 6: fedstore.v1.ProjectPath
-	(*ProjectStage)(nil),              // 7: fedstore.v1.ProjectStage
-	(*SweepFence)(nil),                // 8: fedstore.v1.SweepFence
-	(*AbandonedStages)(nil),           // 9: fedstore.v1.AbandonedStages
-	(*ProjectRemoval)(nil),            // 10: fedstore.v1.ProjectRemoval
-	(*Tag)(nil),                       // 11: fedstore.v1.Tag
-	(*HeldVersion)(nil),               // 12: fedstore.v1.HeldVersion
-	(*ItemConfirmation)(nil),          // 13: fedstore.v1.ItemConfirmation
-	(*ProjectWithdrawal)(nil),         // 14: fedstore.v1.ProjectWithdrawal
-	(*ProjectItemChange)(nil),         // 15: fedstore.v1.ProjectItemChange
-	(*Collection)(nil),                // 16: fedstore.v1.Collection
-	(*Grant)(nil),                     // 17: fedstore.v1.Grant
-	(*UserGroup)(nil),                 // 18: fedstore.v1.UserGroup
-	(*Guest)(nil),                     // 19: fedstore.v1.Guest
-	(*ProjectDescription)(nil),        // 20: fedstore.v1.ProjectDescription
-	(*DescriptionChange)(nil),         // 21: fedstore.v1.DescriptionChange
-	(*Project)(nil),                   // 22: fedstore.v1.Project
-	(*ProjectItemChange_Removal)(nil), // 23: fedstore.v1.ProjectItemChange.Removal
-	(*Empty)(nil),                     // 24: fedstore.v1.Empty
-	(*Subject)(nil),                   // 25: fedstore.v1.Subject
-	(*ItemCounts)(nil),                // 26: fedstore.v1.ItemCounts
-	(*Position)(nil),                  // 27: fedstore.v1.Position
-	(*StageMirroring)(nil),            // 28: fedstore.v1.StageMirroring
-	(*PathRule)(nil),                  // 29: fedstore.v1.PathRule
+	(*ItemDuplicates)(nil),            // 3: fedstore.v1.ItemDuplicates
+	(*SharingResult)(nil),             // 4: fedstore.v1.SharingResult
+	(*TransferApproval)(nil),          // 5: fedstore.v1.TransferApproval
+	(*CollectionOptions)(nil),         // 6: fedstore.v1.CollectionOptions
+	(*ProjectPath)(nil),               // 7: fedstore.v1.ProjectPath
+	(*ProjectStage)(nil),              // 8: fedstore.v1.ProjectStage
+	(*SweepFence)(nil),                // 9: fedstore.v1.SweepFence
+	(*AbandonedStages)(nil),           // 10: fedstore.v1.AbandonedStages
+	(*ProjectRemoval)(nil),            // 11: fedstore.v1.ProjectRemoval
+	(*Tag)(nil),                       // 12: fedstore.v1.Tag
+	(*HeldVersion)(nil),               // 13: fedstore.v1.HeldVersion
+	(*ItemConfirmation)(nil),          // 14: fedstore.v1.ItemConfirmation
+	(*ProjectWithdrawal)(nil),         // 15: fedstore.v1.ProjectWithdrawal
+	(*ProjectItemChange)(nil),         // 16: fedstore.v1.ProjectItemChange
+	(*Collection)(nil),                // 17: fedstore.v1.Collection
+	(*Grant)(nil),                     // 18: fedstore.v1.Grant
+	(*UserGroup)(nil),                 // 19: fedstore.v1.UserGroup
+	(*Guest)(nil),                     // 20: fedstore.v1.Guest
+	(*ProjectDescription)(nil),        // 21: fedstore.v1.ProjectDescription
+	(*DescriptionChange)(nil),         // 22: fedstore.v1.DescriptionChange
+	(*Project)(nil),                   // 23: fedstore.v1.Project
+	(*ProjectItemChange_Removal)(nil), // 24: fedstore.v1.ProjectItemChange.Removal
+	(*Empty)(nil),                     // 25: fedstore.v1.Empty
+	(*Subject)(nil),                   // 26: fedstore.v1.Subject
+	(*ItemCounts)(nil),                // 27: fedstore.v1.ItemCounts
+	(*Position)(nil),                  // 28: fedstore.v1.Position
+	(*StageMirroring)(nil),            // 29: fedstore.v1.StageMirroring
+	(*PathRule)(nil),                  // 30: fedstore.v1.PathRule
 }
 var file_fedstore_v1_sharing_proto_depIdxs = []int32{
-	5,  // 0: fedstore.v1.SharingCommand.register_collection:type_name -> fedstore.v1.CollectionOptions
-	24, // 1: fedstore.v1.SharingCommand.unpublish_collection:type_name -> fedstore.v1.Empty
-	24, // 2: fedstore.v1.SharingCommand.create_project:type_name -> fedstore.v1.Empty
-	7,  // 3: fedstore.v1.SharingCommand.publish_stage:type_name -> fedstore.v1.ProjectStage
-	10, // 4: fedstore.v1.SharingCommand.remove_items:type_name -> fedstore.v1.ProjectRemoval
-	17, // 5: fedstore.v1.SharingCommand.add_grant:type_name -> fedstore.v1.Grant
-	24, // 6: fedstore.v1.SharingCommand.expire_grants:type_name -> fedstore.v1.Empty
-	24, // 7: fedstore.v1.SharingCommand.freeze_project:type_name -> fedstore.v1.Empty
-	9,  // 8: fedstore.v1.SharingCommand.abandon_stages:type_name -> fedstore.v1.AbandonedStages
-	4,  // 9: fedstore.v1.SharingCommand.approve_transfer:type_name -> fedstore.v1.TransferApproval
-	12, // 10: fedstore.v1.SharingCommand.accept_hold:type_name -> fedstore.v1.HeldVersion
-	8,  // 11: fedstore.v1.SharingCommand.fence_sweep:type_name -> fedstore.v1.SweepFence
-	13, // 12: fedstore.v1.SharingCommand.confirm_items:type_name -> fedstore.v1.ItemConfirmation
-	24, // 13: fedstore.v1.SharingCommand.create_group:type_name -> fedstore.v1.Empty
-	24, // 14: fedstore.v1.SharingCommand.delete_group:type_name -> fedstore.v1.Empty
-	21, // 15: fedstore.v1.SharingCommand.describe_project:type_name -> fedstore.v1.DescriptionChange
-	24, // 16: fedstore.v1.SharingCommand.delete_project:type_name -> fedstore.v1.Empty
-	17, // 17: fedstore.v1.SharingCommand.add_guest:type_name -> fedstore.v1.Grant
+	6,  // 0: fedstore.v1.SharingCommand.register_collection:type_name -> fedstore.v1.CollectionOptions
+	25, // 1: fedstore.v1.SharingCommand.unpublish_collection:type_name -> fedstore.v1.Empty
+	25, // 2: fedstore.v1.SharingCommand.create_project:type_name -> fedstore.v1.Empty
+	8,  // 3: fedstore.v1.SharingCommand.publish_stage:type_name -> fedstore.v1.ProjectStage
+	11, // 4: fedstore.v1.SharingCommand.remove_items:type_name -> fedstore.v1.ProjectRemoval
+	18, // 5: fedstore.v1.SharingCommand.add_grant:type_name -> fedstore.v1.Grant
+	25, // 6: fedstore.v1.SharingCommand.expire_grants:type_name -> fedstore.v1.Empty
+	25, // 7: fedstore.v1.SharingCommand.freeze_project:type_name -> fedstore.v1.Empty
+	10, // 8: fedstore.v1.SharingCommand.abandon_stages:type_name -> fedstore.v1.AbandonedStages
+	5,  // 9: fedstore.v1.SharingCommand.approve_transfer:type_name -> fedstore.v1.TransferApproval
+	13, // 10: fedstore.v1.SharingCommand.accept_hold:type_name -> fedstore.v1.HeldVersion
+	9,  // 11: fedstore.v1.SharingCommand.fence_sweep:type_name -> fedstore.v1.SweepFence
+	14, // 12: fedstore.v1.SharingCommand.confirm_items:type_name -> fedstore.v1.ItemConfirmation
+	25, // 13: fedstore.v1.SharingCommand.create_group:type_name -> fedstore.v1.Empty
+	25, // 14: fedstore.v1.SharingCommand.delete_group:type_name -> fedstore.v1.Empty
+	22, // 15: fedstore.v1.SharingCommand.describe_project:type_name -> fedstore.v1.DescriptionChange
+	25, // 16: fedstore.v1.SharingCommand.delete_project:type_name -> fedstore.v1.Empty
+	18, // 17: fedstore.v1.SharingCommand.add_guest:type_name -> fedstore.v1.Grant
 	1,  // 18: fedstore.v1.SharingCommand.set_guest_policy:type_name -> fedstore.v1.GuestPolicy
-	25, // 19: fedstore.v1.SharingCommand.actor:type_name -> fedstore.v1.Subject
-	16, // 20: fedstore.v1.SharingResult.collection:type_name -> fedstore.v1.Collection
-	22, // 21: fedstore.v1.SharingResult.project:type_name -> fedstore.v1.Project
-	17, // 22: fedstore.v1.SharingResult.grant:type_name -> fedstore.v1.Grant
-	11, // 23: fedstore.v1.SharingResult.tag:type_name -> fedstore.v1.Tag
-	26, // 24: fedstore.v1.SharingResult.item_counts:type_name -> fedstore.v1.ItemCounts
-	20, // 25: fedstore.v1.SharingResult.description:type_name -> fedstore.v1.ProjectDescription
-	27, // 26: fedstore.v1.ProjectStage.positions:type_name -> fedstore.v1.Position
-	28, // 27: fedstore.v1.ProjectStage.mirroring:type_name -> fedstore.v1.StageMirroring
-	6,  // 28: fedstore.v1.ProjectRemoval.paths:type_name -> fedstore.v1.ProjectPath
-	11, // 29: fedstore.v1.HeldVersion.tag:type_name -> fedstore.v1.Tag
-	6,  // 30: fedstore.v1.ItemConfirmation.paths:type_name -> fedstore.v1.ProjectPath
-	23, // 31: fedstore.v1.ProjectWithdrawal.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
-	23, // 32: fedstore.v1.ProjectItemChange.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
-	29, // 33: fedstore.v1.ProjectItemChange.rules:type_name -> fedstore.v1.PathRule
-	0,  // 34: fedstore.v1.Grant.role:type_name -> fedstore.v1.GrantRole
-	19, // 35: fedstore.v1.Grant.guest:type_name -> fedstore.v1.Guest
-	25, // 36: fedstore.v1.Guest.creator:type_name -> fedstore.v1.Subject
-	20, // 37: fedstore.v1.DescriptionChange.values:type_name -> fedstore.v1.ProjectDescription
-	17, // 38: fedstore.v1.Project.grants:type_name -> fedstore.v1.Grant
-	27, // 39: fedstore.v1.Project.positions:type_name -> fedstore.v1.Position
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	3,  // 19: fedstore.v1.SharingCommand.record_duplicates:type_name -> fedstore.v1.ItemDuplicates
+	26, // 20: fedstore.v1.SharingCommand.actor:type_name -> fedstore.v1.Subject
+	17, // 21: fedstore.v1.SharingResult.collection:type_name -> fedstore.v1.Collection
+	23, // 22: fedstore.v1.SharingResult.project:type_name -> fedstore.v1.Project
+	18, // 23: fedstore.v1.SharingResult.grant:type_name -> fedstore.v1.Grant
+	12, // 24: fedstore.v1.SharingResult.tag:type_name -> fedstore.v1.Tag
+	27, // 25: fedstore.v1.SharingResult.item_counts:type_name -> fedstore.v1.ItemCounts
+	21, // 26: fedstore.v1.SharingResult.description:type_name -> fedstore.v1.ProjectDescription
+	28, // 27: fedstore.v1.ProjectStage.positions:type_name -> fedstore.v1.Position
+	29, // 28: fedstore.v1.ProjectStage.mirroring:type_name -> fedstore.v1.StageMirroring
+	7,  // 29: fedstore.v1.ProjectRemoval.paths:type_name -> fedstore.v1.ProjectPath
+	12, // 30: fedstore.v1.HeldVersion.tag:type_name -> fedstore.v1.Tag
+	7,  // 31: fedstore.v1.ItemConfirmation.paths:type_name -> fedstore.v1.ProjectPath
+	24, // 32: fedstore.v1.ProjectWithdrawal.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
+	24, // 33: fedstore.v1.ProjectItemChange.removals:type_name -> fedstore.v1.ProjectItemChange.Removal
+	30, // 34: fedstore.v1.ProjectItemChange.rules:type_name -> fedstore.v1.PathRule
+	0,  // 35: fedstore.v1.Grant.role:type_name -> fedstore.v1.GrantRole
+	20, // 36: fedstore.v1.Grant.guest:type_name -> fedstore.v1.Guest
+	26, // 37: fedstore.v1.Guest.creator:type_name -> fedstore.v1.Subject
+	21, // 38: fedstore.v1.DescriptionChange.values:type_name -> fedstore.v1.ProjectDescription
+	18, // 39: fedstore.v1.Project.grants:type_name -> fedstore.v1.Grant
+	28, // 40: fedstore.v1.Project.positions:type_name -> fedstore.v1.Position
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_sharing_proto_init() }
@@ -2685,6 +2783,7 @@ func file_fedstore_v1_sharing_proto_init() {
 		(*SharingCommand_DeleteProject)(nil),
 		(*SharingCommand_AddGuest)(nil),
 		(*SharingCommand_SetGuestPolicy)(nil),
+		(*SharingCommand_RecordDuplicates)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2692,7 +2791,7 @@ func file_fedstore_v1_sharing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_sharing_proto_rawDesc), len(file_fedstore_v1_sharing_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,6 +7,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 )
 
 // deleteProject removes every item, tag and grant, and releases the name. The record stays, so the holds end and the
@@ -24,6 +25,9 @@ func (m *mutation) deleteProject() (*pb.SharingResult, error) {
 	tags := makeKey(tableTag, project.Id)
 	err = cmp.Or(err, m.releaseName(access), m.tx.DeleteRange(tags, kv.GetPrefixEnd(tags)), m.storeDescription(project.Id, nil),
 		m.tx.Set(append(makeKey(tableDeletedProject), project.Name...), binary.BigEndian.AppendUint64(nil, project.Id)))
+	if duplicates := makeKey(tableDuplicates, project.Id); m.entry.Version >= version.V5 {
+		err = cmp.Or(err, m.tx.DeleteRange(duplicates, kv.GetPrefixEnd(duplicates)))
+	}
 	for _, id := range project.CollectionIds {
 		change.Removals = append(change.Removals, &pb.ProjectItemChange_Removal{CollectionId: id})
 		err = cmp.Or(err, m.tx.Delete(makeKey(tableFrozen, id, project.Id)))

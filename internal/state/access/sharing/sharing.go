@@ -52,6 +52,7 @@ const (
 	tableDescription      = 'I' // project ID -> ProjectDescription
 	tableDescriptionIndex = 'J' // empty -> log index of the last change of tableDescription
 	tableDeletedProject   = 'N' // name -> ID of the last deleted project that had it
+	tableDuplicates       = 'U' // project ID, collection ID -> ItemDuplicates, from federation version 5 on
 	tableGroup            = 'G' // group ID -> UserGroup
 	tableGroupDeletion    = 'H' // group:NAME, 0x00, log index -> AuditRecord, from federation version 5 on
 	tableGuest            = 'V' // guest:ID -> project ID, also after the guest has ended
@@ -157,6 +158,8 @@ func (m *mutation) applyCommand() (*pb.SharingResult, error) {
 		return m.addGuest(variant.AddGuest)
 	case *pb.SharingCommand_SetGuestPolicy:
 		return m.setCollectionGuestPolicy(variant.SetGuestPolicy)
+	case *pb.SharingCommand_RecordDuplicates:
+		return m.recordDuplicates(variant.RecordDuplicates)
 	default:
 		return nil, errcode.New(errcode.Invalid, "sharing command %d has an unknown type", m.entry.Index)
 	}

@@ -53,8 +53,10 @@ type itemChange struct {
 	oldestReplacedVersion uint64
 	// changeDigest is that of pb.ProjectResponse.
 	changeDigest uint64
-	// withheldContents is nil until the update of a schedule meets a deleted item.
-	withheldContents map[renameKey]bool
+	// withheldCounts is nil until the update of a schedule needs it.
+	withheldCounts map[renameKey]uint32
+	// mayWithholdEntries is set once such an update has met an entry that it does not pin.
+	mayWithholdEntries bool
 	// failures name what the change leaves out, and refusals why it must not be published.
 	failures, refusals []*pb.FileFailure
 }

@@ -204,6 +204,9 @@ func (m *itemMerge) mergeItem(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if m.schedule != nil {
+		m.schedule.duplicates.retainCount(old.file.Path)
+	}
 	switch m.getPolicy(old.file.Path) {
 	case policySkip:
 		return nil

@@ -95,6 +95,11 @@ func (c *itemChange) stageUpdates(ctx context.Context, planned []*pb.Collection)
 			return err
 		}
 	}
+	for _, source := range sources {
+		if err := source.recordDuplicates(ctx); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -173,6 +178,7 @@ func (s *itemSource) stageUpdate(ctx context.Context) error {
 	}
 	getPolicy := func(path []byte) mergePolicy {
 		if exclusions.ExcludesSubtree(path) {
+			s.mayWithholdEntries = true
 			return policyKeep
 		}
 		if s.pathRules.IsMirrored(path) {

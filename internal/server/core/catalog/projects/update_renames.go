@@ -20,7 +20,7 @@ func getContentKey(file *pb.FileVersion) contentKey {
 	return contentKey{file.GetType(), string(file.GetHash())}
 }
 
-// renameKey is what a rename preserves of a version. A duplicate has another mtime, unless its tool copies that too.
+// renameKey is what a rename preserves of a version.
 type renameKey struct {
 	contentKey
 	mtimeNanos int64
@@ -42,7 +42,7 @@ func (s *itemSource) defersDeletion(ctx context.Context, item *pb.FileVersion) (
 			return saved != nil, err
 		}
 	}
-	if err := s.loadWithheldContents(ctx); err != nil || len(s.withheldContents) == 0 {
+	if err := s.loadWithheldCounts(ctx); err != nil || len(s.withheldCounts) == 0 {
 		return false, err
 	}
 	if view.IsParent(item) {
@@ -55,9 +55,10 @@ func (s *itemSource) defersDeletion(ctx context.Context, item *pb.FileVersion) (
 	return isDeferred, err
 }
 
-// isRenamedWithCopy reports whether item matches s.withheldContents and has a saved copy, without which no member could read it.
+// isRenamedWithCopy reports whether item has more withheld entries with its renameKey than when an update last found it in the
+// index, and has a saved copy, without which no member could read it.
 func (s *itemSource) isRenamedWithCopy(item *pb.FileVersion) (bool, error) {
-	if !s.withheldContents[getRenameKey(item)] {
+	if !s.schedule.duplicates.hasGainedPath(item.Path, s.getWithheldCount(item)) {
 		return false, nil
 	}
 	return s.schedule.tree.HasSavedCopy(item)
@@ -83,24 +84,48 @@ func (s *itemSource) hasWithheldContentBeneath(directory []byte) (_ bool, err er
 	return false, nil
 }
 
-// loadWithheldContents sets c.withheldContents from all collections of the update, unless it is set.
-func (c *itemChange) loadWithheldContents(ctx context.Context) error {
-	if c.withheldContents != nil {
+// getWithheldCount follows loadWithheldCounts. file may be nil.
+func (c *itemChange) getWithheldCount(file *pb.FileVersion) uint32 {
+	if file == nil {
+		return 0
+	}
+	return c.withheldCounts[getRenameKey(file)]
+}
+
+// loadWithheldCounts sets c.withheldCounts from all collections of the update, unless it is set.
+func (c *itemChange) loadWithheldCounts(ctx context.Context) error {
+	if c.withheldCounts != nil {
 		return nil
 	}
-	c.withheldContents = map[renameKey]bool{}
+	c.withheldCounts = map[renameKey]uint32{}
 	for _, source := range c.sources {
-		if source.schedule != nil {
-			if err := source.addWithheldContents(ctx); err != nil {
-				return err
+		if source.schedule == nil {
+			continue
+		}
+		err := source.visitMirroredEntries(ctx, func(entry mirroredEntry) {
+			if entry.isWithheld() {
+				c.withheldCounts[getRenameKey(entry.current)]++
 			}
+		})
+		if err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// addWithheldContents adds the content of each mirrored entry that neither the project nor the last snapshot has at its path.
-func (s *itemSource) addWithheldContents(ctx context.Context) (err error) {
+// mirroredEntry has the versions of one path in the index, the project and the last snapshot. item and saved may be nil, and
+// saved is read only if item has other content than current.
+type mirroredEntry struct{ current, item, saved *pb.FileVersion }
+
+// isWithheld reports whether neither the project nor the last snapshot has the current content.
+func (e mirroredEntry) isWithheld() bool {
+	key := getContentKey(e.current)
+	return getContentKey(e.item) != key && getContentKey(e.saved) != key
+}
+
+// visitMirroredEntries omits the directories that have entries.
+func (s *itemSource) visitMirroredEntries(ctx context.Context, visit func(mirroredEntry)) (err error) {
 	entries, err := archived.NewCursor(s.view, s.archive, s.collection)
 	if err != nil {
 		return err
@@ -121,17 +146,15 @@ func (s *itemSource) addWithheldContents(ctx context.Context) (err error) {
 			if view.IsParent(file) || !s.pathRules.IsMirrored(file.Path) {
 				continue
 			}
-			key := getContentKey(file)
-			known, err := view.FindItem(items, file.Path)
-			if err == nil && getContentKey(known) != key {
-				known, err = s.schedule.findSavedVersion(file)
+			entry := mirroredEntry{current: file}
+			entry.item, err = view.FindItem(items, file.Path)
+			if err == nil && entry.isWithheld() {
+				entry.saved, err = s.schedule.findSavedVersion(file)
 			}
 			if err != nil {
 				return err
 			}
-			if getContentKey(known) != key {
-				s.withheldContents[getRenameKey(file)] = true
-			}
+			visit(entry)
 		}
 	}
 	return nil

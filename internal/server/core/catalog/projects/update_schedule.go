@@ -26,6 +26,7 @@ type scheduledUpdate struct {
 	isJobCollection bool
 	// findFirstVersionOfRun returns the least version of the project that was created after the start of the run.
 	findFirstVersionOfRun func() (uint64, error)
+	duplicates            duplicateCounts
 }
 
 // openScheduledUpdate sets s.schedule, whose tree closeSources closes.
@@ -38,12 +39,17 @@ func (s *itemSource) openScheduledUpdate() error {
 	if err != nil {
 		return err
 	}
+	duplicates, err := sharing.GetItemDuplicates(s.Replica.GetReader(raftgroup.Access), s.resolved.Project.Id, s.collection.Id)
+	if err != nil {
+		return err
+	}
 	tree, err := contentstate.NewTreeReader(s.archive, s.collection.Id)
 	if err != nil {
 		return err
 	}
 	s.schedule = &scheduledUpdate{
 		job: job, tree: tree, lastSnapshot: snapshots[max(0, len(snapshots)-1):], isJobCollection: job.Options.CollectionId == s.collection.Id,
+		duplicates: duplicateCounts{recorded: duplicates, current: map[uint64]uint32{}},
 		findFirstVersionOfRun: once.NewValues(func() (uint64, error) {
 			return findFirstVersionSince(s.Replica.GetReader(raftgroup.Access), s.resolved.Project, job.CurrentRun.GetStartNs())
 		}),
@@ -113,6 +119,7 @@ func (m *itemMerge) pinCurrentVersion(ctx context.Context, current *pb.FileVersi
 		return m.pinVersion(ctx, current, old)
 	}
 	selected, err := m.schedule.selectVersion(current, old)
+	m.mayWithholdEntries = m.mayWithholdEntries || selected != current
 	switch {
 	case err != nil:
 		return false, err

@@ -1,0 +1,74 @@
+package jobs
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// applyStep takes "run", which replaces the schedule and awaits its run, or "cp", "cp-p", "mv", "rm" or "edit" with paths.
+func (f *fixture) applyStep(step string) {
+	words := strings.Fields(step)
+	getLocalPath := func(index int) string { return filepath.Join(f.root, words[index]) }
+	switch words[0] {
+	case "run":
+		f.runCommand(0, "job", "wait", f.startJob("data:raw", "--every", "1h", "--update-project", "study"))
+	case "cp", "cp-p":
+		f.writeFile(words[2], []byte("private"))
+		mtime := map[string]time.Time{"cp": time.Unix(2000, 0), "cp-p": time.Unix(1000, 0)}[words[0]]
+		require.NoError(f.t, os.Chtimes(getLocalPath(2), time.Time{}, mtime))
+	case "mv":
+		require.NoError(f.t, os.Rename(getLocalPath(1), getLocalPath(2)))
+	case "rm":
+		require.NoError(f.t, os.Remove(getLocalPath(1)))
+	case "edit":
+		f.writeFile(words[1], []byte("edited"))
+	default:
+		f.t.Fatalf("step %q is unknown", step)
+	}
+}
+
+// The schedule saves raw. The project starts with raw/original and outside, which have the same content and mtime if hasTwin.
+func TestScheduleTellsARenameFromTheDeletionOfADuplicatedFile(t *testing.T) {
+	for name, test := range map[string]struct {
+		steps, path       string
+		hasTwin, isShared bool
+	}{
+		"renamed":                           {steps: "run; mv raw/original new", path: "raw/original", isShared: true},
+		"renamed twice":                     {steps: "mv raw/original new; run; mv new newer", path: "raw/original", isShared: true},
+		"renamed, then deleted":             {steps: "mv raw/original new; run; rm new", path: "raw/original"},
+		"renamed beside a duplicate":        {steps: "cp-p raw/original copy; run; mv raw/original new", path: "raw/original", isShared: true},
+		"renamed after its duplicate":       {steps: "cp-p raw/original copy; run; rm copy; run; mv raw/original new", path: "raw/original", isShared: true},
+		"renamed beside a twin":             {steps: "run; mv raw/original new", path: "raw/original", hasTwin: true, isShared: true},
+		"deleted after a twin's rename":     {steps: "mv outside new; run; rm raw/original", path: "raw/original", hasTwin: true},
+		"deleted, duplicate of other mtime": {steps: "cp raw/original copy; rm raw/original", path: "raw/original"},
+		"deleted, duplicate of equal mtime": {steps: "cp-p raw/original copy; run; rm raw/original", path: "raw/original"},
+		"deleted, duplicate renamed":        {steps: "cp-p raw/original copy; run; mv copy new; rm raw/original", path: "raw/original"},
+		"deleted, pinned with a duplicate":  {steps: "rm raw/original; run; cp-p - raw/late; cp-p - copy; run; rm raw/late", path: "raw/late"},
+		"deleted outside, after an edit":    {steps: "cp-p outside copy; edit outside; run; rm outside", path: "outside", hasTwin: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, newSmallFiles(), func(f *fixture) {
+				f.applyStep("cp-p - raw/original")
+				if test.hasTwin {
+					f.applyStep("cp-p - outside")
+				}
+				f.createSavedProject("data:")
+				for step := range strings.SplitSeq(test.steps, "; ") {
+					f.applyStep(step)
+				}
+				for range 3 {
+					if f.applyStep("run"); test.isShared {
+						require.Equal(f.t, "private", f.readSharedCopy("data/"+test.path))
+					} else {
+						f.runCommand(3, "stat", "study:data/"+test.path)
+					}
+				}
+			})
+		})
+	}
+}
