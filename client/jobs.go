@@ -117,6 +117,11 @@ func toJob(status *pb.JobStatus) Job {
 		Message: describeJob(status),
 		Result:  toProtectResult(result), Created: fromNanos(record.GetCreatedNs()), LastSuccess: fromNanos(record.GetLastSuccessNs()),
 	}
+	// The plan counts whole files, of which a run may have had to send only the changed blocks.
+	if last := record.GetLastRun(); last != nil && record.CurrentRun == nil && !hasRunFailed(last) && status.GetState() != pb.JobState_JOB_STATE_CANCELLED &&
+		status.GetState() != pb.JobState_JOB_STATE_FENCED {
+		job.Result.SentBytes = job.Result.PlannedBytes
+	}
 	job.Creator = record.GetCreator().GetName() + "@" + record.GetCreator().GetSite()
 	if options != nil && options.ProjectItemVersion != nil {
 		job.Target.Path = ""
@@ -367,22 +372,21 @@ func (c *Client) WaitForJob(ctx context.Context, jobID uint64, options ProtectOp
 	for _, part := range parts {
 		request.JobCollectionIds = append(request.JobCollectionIds, part.Job.Options.GetCollectionId())
 	}
-	runNumber, lastChange := cmp.Or(status.Job.CurrentRun, status.Job.LastRun).GetNumber(), time.Now()
+	runNumber, lastPoll := cmp.Or(status.Job.CurrentRun, status.Job.LastRun).GetNumber(), time.Now()
 	if status.Job.CurrentRun == nil && status.DueNs != 0 && status.DueNs <= status.NowNs {
 		runNumber++ // The last result is outdated.
 	}
-	var lastWork [3]uint64
+	var progress jobProgress
 	for {
-		job, progress := toJob(status), status.Job.CurrentRun.GetResult().GetProgress()
-		work := [3]uint64{progress.GetWorkCount(), progress.GetSentBytes(), progress.GetFileCount()}
+		job, now := toJob(status), time.Now()
+		timeWithoutProgress := progress.recordReport(status.Job.CurrentRun.GetResult(), now.Sub(lastPoll))
+		lastPoll = now
 		switch {
 		case status.Job.LastRun.GetNumber() >= runNumber && (status.Reason == "" || request.MinLogIndex != 0):
 			return c.reportJobResult(ctx, job, status.Job, options)
 		case status.Reason != "":
 			return job.Result, errcode.New(errcode.Conflict, "job %d is %s: %s", jobID, job.State, status.Reason)
-		case work != lastWork:
-			lastWork, lastChange = work, time.Now()
-		case time.Since(lastChange) > c.options.Timeout+jobReportInterval:
+		case timeWithoutProgress > c.options.Timeout+jobReportInterval:
 			return job.Result, errcode.New(errcode.Unavailable, "job %d has made no progress for %s, and continues: %s", jobID,
 				c.options.Timeout, cmp.Or(names.EscapeText(job.Message), "agent "+job.Agent+" reports none"))
 		}

@@ -1479,8 +1479,10 @@ type ReserveStripesCommand struct {
 	Owner           *CollectionOwner `protobuf:"bytes,300,opt,name=owner,proto3" json:"owner,omitempty"`
 	// The stripes may exceed a quota. Those that do commit only with content that the collection has saved before.
 	MayExceedQuota bool `protobuf:"varint,301,opt,name=may_exceed_quota,json=mayExceedQuota,proto3" json:"may_exceed_quota,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Ascending. Those that a compaction has replaced, or has yet to switch to, do not count for the quotas.
+	QuotaExemptStripeIds []uint64 `protobuf:"varint,520,rep,packed,name=quota_exempt_stripe_ids,json=quotaExemptStripeIds,proto3" json:"quota_exempt_stripe_ids,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ReserveStripesCommand) Reset() {
@@ -1581,6 +1583,13 @@ func (x *ReserveStripesCommand) GetMayExceedQuota() bool {
 		return x.MayExceedQuota
 	}
 	return false
+}
+
+func (x *ReserveStripesCommand) GetQuotaExemptStripeIds() []uint64 {
+	if x != nil {
+		return x.QuotaExemptStripeIds
+	}
+	return nil
 }
 
 // GroupAlternatives are placements at other sites, each of which may replace any group of a stripe.
@@ -3585,7 +3594,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x17ConfirmDeletionsCommand\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\tR\x05store\x12;\n" +
-	"\tdeletions\x18\x03 \x03(\v2\x1d.fedstore.v1.FragmentDeletionR\tdeletions\"\x8e\x04\n" +
+	"\tdeletions\x18\x03 \x03(\v2\x1d.fedstore.v1.FragmentDeletionR\tdeletions\"\xcc\x04\n" +
 	"\x15ReserveStripesCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12&\n" +
@@ -3597,7 +3606,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\x05paths\x18e \x01(\v2\x16.fedstore.v1.PathRangeB\x04\x88\xb5\x18\x02R\x05paths\x121\n" +
 	"\x11source_stripe_ids\x18\xa0\x01 \x03(\x04B\x04\x88\xb5\x18\x02R\x0fsourceStripeIds\x129\n" +
 	"\x05owner\x18\xac\x02 \x01(\v2\x1c.fedstore.v1.CollectionOwnerB\x04\x88\xb5\x18\x04R\x05owner\x12/\n" +
-	"\x10may_exceed_quota\x18\xad\x02 \x01(\bB\x04\x88\xb5\x18\x04R\x0emayExceedQuota\"?\n" +
+	"\x10may_exceed_quota\x18\xad\x02 \x01(\bB\x04\x88\xb5\x18\x04R\x0emayExceedQuota\x12<\n" +
+	"\x17quota_exempt_stripe_ids\x18\x88\x04 \x03(\x04B\x04\x88\xb5\x18\x05R\x14quotaExemptStripeIds\"?\n" +
 	"\x11GroupAlternatives\x12*\n" +
 	"\x06groups\x18\x01 \x03(\v2\x12.fedstore.v1.GroupR\x06groups\"\x90\x01\n" +
 	"\x15ReassignGroupsCommand\x12\x1d\n" +

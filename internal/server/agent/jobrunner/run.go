@@ -49,7 +49,11 @@ func (r *Runner) runJob(ctx context.Context, job *pb.Job, lock *jobLock) (*pb.Jo
 			outages.recordOutage(ctx, errcode.FromRPC(err))
 		} else if err == nil {
 			result := newRunResult(attempt.Job.CurrentRun.GetResult())
-			err = r.runAttempt(ctx, attempt, lock, result)
+			var outageDeadline time.Time
+			if limit := getOutageLimit(job); limit != 0 {
+				outageDeadline = lastProgress.Add(limit)
+			}
+			err = r.runAttempt(protect.WithOutageDeadline(ctx, outageDeadline), attempt, lock, result)
 			if ctx.Err() != nil {
 				return nil, ctx.Err()
 			}

@@ -76,6 +76,7 @@ func CallBehindBacklog[Request, Response any](
 
 // isAdvancing takes at least backlogSampleInterval, unless ctx ends.
 func (b Backlog) isAdvancing(ctx context.Context) bool {
+	ctx = WithAttemptObserver(ctx, func(error) {}) // A sample must not clear the reason for which the call waits.
 	// No stripe has ID 0, and the core answers from its replica.
 	first, firstErr := callWithTimeout(ctx, backlogSampleInterval, b.Durability.GetStripe, &pb.GetStripeRequest{})
 	if timing.Sleep(ctx, backlogSampleInterval) != nil || firstErr != nil {

@@ -108,6 +108,10 @@ type sourceFailure struct {
 	cause    error
 }
 
+func (c *compactor) getBacklog() Backlog {
+	return Backlog{pb.NewDurabilityClient(c.Runtime.Core), c.ReportWork}
+}
+
 // confirmFailure returns nil if the stripe has been deleted since it was planned.
 func (c *compactor) confirmFailure(ctx context.Context, failure sourceFailure) error {
 	manifest, err := CallCore(ctx, pb.NewDurabilityClient(c.Runtime.Core).GetStripe,
@@ -200,7 +204,7 @@ func (c *compactor) replaceSources(
 		targets = append(targets, reservation.Stripes[0])
 	}
 	command.TargetStripeIds = slices.Sorted(slices.Values(listStripeIDs(targets)))
-	position, err := CallCore(ctx, c.core.SwitchStripes,
+	position, err := CallBehindBacklog(ctx, c.getBacklog(), c.core.SwitchStripes,
 		&pb.SwitchStripesRequest{SessionId: pipeline.session.template.SessionId, Command: command})
 	if err == nil {
 		run.switched = &pb.CompactProgress{
@@ -216,7 +220,7 @@ func (c *compactor) reserveTarget(
 	ctx context.Context, session *session, plan *pb.CompactionPlan, target *pb.CompactionTarget, keyTableSize uint64,
 ) (*pb.ReserveStripesResponse, error) {
 	session.mayBeOpen.Store(true)
-	return CallCore(ctx, session.durability.ReserveStripes, &pb.ReserveStripesRequest{
+	return CallBehindBacklog(ctx, c.getBacklog(), session.durability.ReserveStripes, &pb.ReserveStripesRequest{
 		SessionId: session.template.SessionId, RequestId: []byte(rand.Text()),
 		CollectionId: c.Collection.Id, Region: target.Region, RegionVersion: plan.RegionVersion,
 		Purpose: pb.SessionPurpose_SESSION_PURPOSE_COMPACTION, SourceStripeIds: listStripeIDs(plan.Sources),

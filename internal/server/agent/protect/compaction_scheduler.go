@@ -85,7 +85,7 @@ func (s *planScheduler) requestPlan(ctx context.Context) (*pb.PlanCompactionResp
 	for _, run := range s.running {
 		request.SkippedStripeIds = append(request.SkippedStripeIds, listStripeIDs(run.plan.Sources)...)
 	}
-	response, err := CallCore(ctx, s.core.PlanCompaction, request)
+	response, err := CallBehindBacklog(ctx, s.getBacklog(), s.core.PlanCompaction, request)
 	if err != nil {
 		return nil, err
 	}

@@ -123,7 +123,7 @@ func (l *blobLookup) lookUpBatch(ctx context.Context, batch *fileBatch, areSmall
 	response := &pb.PlanBlobsResponse{}
 	if len(request.Files) > 0 {
 		var err error
-		if response, err = CallCore(ctx, p.blobs.PlanBlobs, request); err != nil {
+		if response, err = CallBehindBacklog(ctx, p.session.getBacklog(), p.blobs.PlanBlobs, request); err != nil {
 			return fmt.Errorf("look up the blobs of %d files: %w", len(request.Files), err)
 		}
 	}

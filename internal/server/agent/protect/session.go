@@ -122,21 +122,22 @@ func (s *session) excludeFailedSites(stripeID uint64) bool {
 func (s *session) reassignGroup(ctx context.Context, request *pb.ReassignGroupsRequest) (*pb.GetStripeResponse, error) {
 	request.SessionId, request.RequestId = s.template.SessionId, []byte(rand.Text())
 	request.AvoidSites = s.sites.ListPenalized()
-	return CallBehindBacklog(ctx, s.getBacklog(), s.durability.ReassignGroups, request)
+	return callDuringOutage(ctx, s.getBacklog(), s.durability.ReassignGroups, request)
 }
 
 func (s *session) commitStripe(ctx context.Context, request *pb.CommitStripeRequest) (*pb.CommitStripeResponse, error) {
 	request.SessionId, request.Purpose = s.template.SessionId, s.template.Purpose
-	return CallBehindBacklog(ctx, s.getBacklog(), s.durability.CommitStripe, request)
+	return callDuringOutage(ctx, s.getBacklog(), s.durability.CommitStripe, request)
 }
 
 func (s *session) abortStripe(ctx context.Context, stripeID uint64) error {
-	_, err := CallCore(ctx, s.durability.AbortStripe, &pb.AbortStripeRequest{SessionId: s.template.SessionId, StripeId: stripeID})
+	_, err := CallBehindBacklog(ctx, s.getBacklog(), s.durability.AbortStripe, &pb.AbortStripeRequest{SessionId: s.template.SessionId, StripeId: stripeID})
 	return err
 }
 
 // renewUntilDone keeps the session open until ctx ends. If it expires anyway, the next commit fails.
 func (s *session) renewUntilDone(ctx context.Context) {
+	ctx = WithAttemptObserver(ctx, func(error) {}) // A renewal must not clear the reason for which another call waits.
 	for range timing.Repeat(ctx, renewalInterval, timing.FixedDelay) {
 		callContext, cancel := context.WithTimeout(ctx, renewalInterval)
 		_, _ = CallCore(callContext, s.durability.RenewSession, &pb.SessionRequest{SessionId: s.template.SessionId})

@@ -71,7 +71,8 @@ func flushBatches(batches []*fileBatch) error {
 func (j *protectJob) extendRetention(
 	ctx context.Context, request *pb.ExtendRetentionRequest,
 ) (*pb.ExtendRetentionResponse, error) {
-	response, err := protect.CallCore(ctx, pb.NewDurabilityClient(j.service.runtime.Core).ExtendRetention, request)
+	backlog := j.getBacklog()
+	response, err := protect.CallBehindBacklog(ctx, backlog, backlog.Durability.ExtendRetention, request)
 	j.reporter.addPosition(response.GetPosition())
 	return response, err
 }

@@ -135,7 +135,11 @@ func (t *Transaction) ReserveStripes(caller SessionCaller, command *pb.ReserveSt
 		return err
 	}
 	t.Table.Usages = t.Header.LayoutUsages
-	if err := usagestate.AdmitReservation(t.GetKeyspace(), command, stripes); err != nil {
+	exempt, err := LoadQuotaExemptStripes(t.Tx, command.QuotaExemptStripeIds)
+	if err != nil {
+		return err
+	}
+	if err := usagestate.AdmitReservation(t.GetKeyspace(), command, stripes, exempt); err != nil {
 		return err
 	}
 

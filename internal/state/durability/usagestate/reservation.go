@@ -1,6 +1,7 @@
 package usagestate
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/dustin/go-humanize"
@@ -14,8 +15,9 @@ import (
 )
 
 // FindExcess describes the quota that stripes would exceed, or returns "". They belong to the collection of owner,
-// which may be nil. A late reservation counts for the owner that was recorded after it.
-func FindExcess(reader kv.Reader, table *keyspace.SiteTable, owner *pb.CollectionOwner, stripes []*pb.Stripe) (string, error) {
+// which may be nil. A late reservation counts for the owner that was recorded after it. exempt are existing stripes of any
+// owner, which do not count.
+func FindExcess(reader kv.Reader, table *keyspace.SiteTable, owner *pb.CollectionOwner, stripes, exempt []*pb.Stripe) (string, error) {
 	if owner == nil {
 		return "", nil
 	}
@@ -35,11 +37,16 @@ func FindExcess(reader kv.Reader, table *keyspace.SiteTable, owner *pb.Collectio
 	if usage.AccessIndex >= owner.AccessIndex && usage.Owner != "" {
 		user = usage.Owner
 	}
+	exemptBytes, err := sumBytesByAccount(reader, exempt)
+	if err != nil {
+		return "", err
+	}
 	for _, name := range []string{user, getSite(user)} {
 		row, err := GetRow(reader, table, name)
 		if err != nil {
 			return "", err
 		}
+		row.StoredBytes -= min(row.StoredBytes, exemptBytes[name])
 		// The reservation also records a transfer.
 		if usage.Owner != name && (IsUser(name) || getSite(usage.Owner) != name) {
 			row.StoredBytes += usage.StoredBytes
@@ -49,6 +56,30 @@ func FindExcess(reader kv.Reader, table *keyspace.SiteTable, owner *pb.Collectio
 		}
 	}
 	return "", nil
+}
+
+// sumBytesByAccount returns what stripes contribute to the accounts of users and sites.
+func sumBytesByAccount(reader kv.Reader, stripes []*pb.Stripe) (map[string]uint64, error) {
+	if len(stripes) == 0 {
+		return nil, nil
+	}
+	header, err := getHeader(reader)
+	if err != nil {
+		return nil, err
+	}
+	bytesByAccount := map[string]uint64{}
+	for _, stripe := range stripes {
+		usage, usageErr := GetCollectionUsage(reader, stripe.CollectionId)
+		storedBytes, err := placement.GetStoredBytes(stripe)
+		if err = errors.Join(usageErr, err); err != nil {
+			return nil, err
+		}
+		if !isUncounted(header, stripe.Id) {
+			bytesByAccount[usage.Owner] += storedBytes
+			bytesByAccount[getSite(usage.Owner)] += storedBytes
+		}
+	}
+	return bytesByAccount, nil
 }
 
 func describeExcess(row *pb.UsageRow, addedBytes uint64) string {
@@ -63,11 +94,11 @@ func describeExcess(row *pb.UsageRow, addedBytes uint64) string {
 
 // AdmitReservation rejects the new stripes of command if they exceed a quota. Otherwise it counts them, and so must
 // follow every other check. A compaction is never rejected.
-func AdmitReservation(t *keyspace.Transaction, command *pb.ReserveStripesCommand, stripes []*pb.Stripe) (err error) {
+func AdmitReservation(t *keyspace.Transaction, command *pb.ReserveStripesCommand, stripes, exempt []*pb.Stripe) (err error) {
 	var excess string
 	if owner := command.Owner; owner != nil {
 		if err = validateOwner(owner); err == nil && command.Purpose != pb.SessionPurpose_SESSION_PURPOSE_COMPACTION {
-			excess, err = FindExcess(t.Tx, t.Table, owner, stripes)
+			excess, err = FindExcess(t.Tx, t.Table, owner, stripes, exempt)
 		}
 		if err == nil && excess != "" && !command.MayExceedQuota {
 			return errcode.New(errcode.Placement, "%s", excess)

@@ -66,7 +66,11 @@ func (s *Service) CommitSnapshot(
 	if err := s.prepareCommit(ctx, check, request, stream.Send); err != nil {
 		return err
 	}
-	if degraded, err := s.countDegradedClaims(request, stream.Send); err != nil {
+	degraded, err := s.countDegradedClaims(request, stream.Send)
+	if err == nil {
+		degraded, err = s.addUnclaimedUploads(request, stream.Send, degraded)
+	}
+	if err != nil {
 		return err
 	} else if degraded != nil {
 		return stream.Send(&pb.CommitSnapshotProgress{IsAborted: true, Degraded: degraded})

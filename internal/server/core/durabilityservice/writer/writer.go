@@ -52,13 +52,15 @@ func (s *Service) ReserveStripes(ctx context.Context, request *pb.ReserveStripes
 	defer s.reservingCount.Add(-1)
 	stripes, logIndex, err := s.proposePlan(ctx, func(state local.Snapshot) (*pb.DurabilityCommand, error) {
 		activeVersion := s.replica.GetVersion(raftgroup.Durability)
-		command, err := planReservation(state, activeVersion, publisher, collection, request, pendingCount)
+		command, err := planReservationOrWait(state, request, func(state local.Snapshot) (*pb.DurabilityCommand, error) {
+			return planReservation(state, activeVersion, publisher, collection, request, pendingCount)
+		})
 		if err != nil {
 			return nil, err
 		}
 		reservation := command.GetReserveStripes()
 		reservation.RegionVersion, reservation.Paths = request.RegionVersion, request.Paths
-		if err := s.applyQuota(ctx, state, collection.Id, reservation); err != nil {
+		if err := s.applyQuota(ctx, state, collection.Id, command); err != nil {
 			return nil, err
 		}
 		if request.Purpose == pb.SessionPurpose_SESSION_PURPOSE_COMPACTION {
@@ -131,7 +133,7 @@ func (s *Service) ReassignGroups(ctx context.Context, request *pb.ReassignGroups
 	}
 	request.AvoidSites = s.addSuspectedSites(request.AvoidSites)
 	stripes, logIndex, err := s.proposePlan(ctx, func(state local.Snapshot) (*pb.DurabilityCommand, error) {
-		return planReassignment(state, publisher, request)
+		return planReassignmentOrWait(state, publisher, request)
 	})
 	if err != nil {
 		return nil, err
