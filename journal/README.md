@@ -40,6 +40,7 @@ names a Go test. The scripts of open bugs are in `test/knownissues`, and leave i
 - [A console that acts](decisions/console-that-acts.md)
 - [A listing's end proves an absence only after a whole scan](decisions/pending-scans.md)
 - [A mirror owns what it wrote](decisions/fetch-mirror.md)
+- [Renames in the update of a schedule](decisions/renames-in-scheduled-updates.md)
 - [A model test of the whole system](decisions/whole-system-model.md)
 - [A prune keeps the versions that projects pin](decisions/prune-keeps-pinned-versions.md)
 - [A relay between cores](decisions/core-relay.md)

@@ -9,9 +9,7 @@ Any unsaved empty file kept all deleted empty files.
 
 **Fix.** The entry must also have the item's mtime, which a rename preserves (`renameKey`).
 
-**Still open.** A duplicate with the same mtime, as from `cp -p`, still counts as a rename. The index does not record when a path appeared, and an update does not
-record the paths that it withholds, so telling them apart needs new stored state.
-The script is `test/knownissues/access/schedule_keeps_sharing_deleted_file_with_duplicate_of_equal_mtime.py`.
+A duplicate with the same mtime needed [stored state](../../decisions/renames-in-scheduled-updates.md).
 
 **Cost.** A file that is moved outside the schedule's path and gets a new mtime leaves the project until the next `protect`.
 
