@@ -15,6 +15,7 @@ import (
 // S3 clients take a file of equal size and time, in whole seconds, for unchanged. So the version time of a path never
 // goes back, and each other content has a later second. It is the mtime, unless that would break this rule.
 // The value of a path has one record for each such exception, the newest first: its hash, and that second (8 bytes).
+// An archived file stays listed without its entry, so it gets a record when that is deleted.
 
 const (
 	versionTimeSize = hashSize + 8
@@ -50,27 +51,59 @@ func storeVersionTimes(tx kv.Writer, entry kv.LogEntry, changes *pb.IndexChanges
 	if err != nil {
 		return errors.Join(err, entries.Close())
 	}
+	var keys, values [][]byte // The cursors must not depend on whether they see the batch's own writes.
+	var changeIndex uint32
 	err = ScanChanges(changes.PackedChanges, entryPrefix, func(key, value []byte) error {
-		if !hasType(value, pb.EntryType_ENTRY_TYPE_FILE) || !entries.SeekExact(key) {
-			return entries.GetError()
-		}
-		previous, hash, path := entries.Value(), value[hashOffset:mtimeOffset], key[len(entryPrefix):]
-		if !hasType(previous, pb.EntryType_ENTRY_TYPE_FILE) {
+		_, isArchived := slices.BinarySearch(changes.ArchivedChangeIndexes, changeIndex)
+		if changeIndex++; !isArchived && !hasType(value, pb.EntryType_ENTRY_TYPE_FILE) {
 			return nil
 		}
+		var previous []byte
+		if entries.SeekExact(key) {
+			previous = entries.Value()
+		}
+		path := key[len(entryPrefix):]
 		records := times.findRecords(path)
-		minSeconds := findVersionSeconds(records, previous[hashOffset:mtimeOffset], getMtimeSeconds(previous))
-		if !bytes.Equal(previous[hashOffset:mtimeOffset], hash) {
-			minSeconds++
+		if record := newVersionTimeRecord(records, previous, value); record != nil {
+			keys = append(keys, append(makeKey(prefixVersionTime, changes.CollectionId), path...))
+			values = append(values, append(record, records[:min(len(records), (maxVersionTimeCount-1)*versionTimeSize)]...))
 		}
-		if findVersionSeconds(records, hash, getMtimeSeconds(value)) >= minSeconds {
+		return entries.GetError()
+	})
+	err = errors.Join(err, entries.Close(), times.Close())
+	for i := 0; i < len(keys) && err == nil; i++ {
+		err = tx.Set(keys[i], values[i])
+	}
+	return err
+}
+
+// newVersionTimeRecord returns the record that the change of an entry from previous to value adds to records, or nil.
+func newVersionTimeRecord(records, previous, value []byte) []byte {
+	var last []byte // The record of the path's last file.
+	if len(records) >= versionTimeSize {
+		last = records[:versionTimeSize]
+	}
+	if hasType(previous, pb.EntryType_ENTRY_TYPE_FILE) {
+		hash := previous[hashOffset:mtimeOffset]
+		last = binary.BigEndian.AppendUint64(bytes.Clone(hash), uint64(findVersionSeconds(records, hash, getMtimeSeconds(previous))))
+	}
+	if last == nil {
+		return nil
+	}
+	if !hasType(value, pb.EntryType_ENTRY_TYPE_FILE) {
+		if bytes.HasPrefix(records, last) {
 			return nil
 		}
-		updated := binary.BigEndian.AppendUint64(bytes.Clone(hash), uint64(minSeconds))
-		updated = append(updated, records[:min(len(records), (maxVersionTimeCount-1)*versionTimeSize)]...)
-		return tx.Set(append(makeKey(prefixVersionTime, changes.CollectionId), path...), updated)
-	})
-	return errors.Join(err, entries.Close(), times.Close())
+		return last
+	}
+	hash, minSeconds := value[hashOffset:mtimeOffset], int64(binary.BigEndian.Uint64(last[hashSize:]))
+	if !bytes.Equal(last[:hashSize], hash) {
+		minSeconds++
+	}
+	if findVersionSeconds(records, hash, getMtimeSeconds(value)) >= minSeconds {
+		return nil
+	}
+	return binary.BigEndian.AppendUint64(bytes.Clone(hash), uint64(minSeconds))
 }
 
 // VersionTimeCursor reads the version times of one collection, fastest in ascending order.

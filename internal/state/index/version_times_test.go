@@ -41,3 +41,39 @@ func TestEachContentOfAPathHasALaterSecond(t *testing.T) {
 		previous, previousSeconds = file, expected
 	}
 }
+
+// listReplacementDelays adds and deletes five versions of one path, with one mtime.
+func listReplacementDelays(t *testing.T, archivedChangeIndexes []uint32) (delays []int64) {
+	state, sequence := kv.NewMemory(), uint64(0)
+	_, err := beginEpoch(state, testPublisherID)
+	require.NoError(t, err)
+	applyBatch := func(batch *pb.ChangeBatch) {
+		packed, err := PackChanges(batch)
+		require.NoError(t, err)
+		sequence++
+		require.NoError(t, applyChanges(state, kv.LogEntry{Index: sequence, Version: version.V5}, &pb.IndexChanges{
+			PublisherId: testPublisherID, Epoch: 1, Sequence: sequence, CollectionId: 1, PackedChanges: packed, ArchivedChangeIndexes: archivedChangeIndexes,
+		}))
+	}
+	for _, content := range []string{"old", "old", "new", "new", "old"} {
+		file := newFile("a", content)
+		applyBatch(&pb.ChangeBatch{Files: []*pb.FileVersion{file}})
+		applyBatch(&pb.ChangeBatch{DeletedPaths: [][]byte{file.Path}})
+		cursor, err := NewVersionTimeCursor(state, 1)
+		require.NoError(t, err)
+		delaySeconds, err := cursor.FindDelay(file.Path, file)
+		require.NoError(t, err)
+		require.NoError(t, cursor.Close())
+		delays = append(delays, delaySeconds)
+	}
+	return delays
+}
+
+func TestReplacementOfADeletedArchivedFileHasALaterSecond(t *testing.T) {
+	require.Equal(t, []int64{0, 0, 1, 1, 2}, listReplacementDelays(t, []uint32{0}))
+}
+
+func TestReplacementOfADeletedFileHasALaterSecond(t *testing.T) {
+	require.Equal(t, []int64{0, 0, 0, 0, 0}, listReplacementDelays(t, nil), "the expected failure is absent; update the known issues")
+	t.Skip("expected failure: the deletion of a file without an archive leaves no record")
+}

@@ -18,6 +18,11 @@ the `touch` that restored the mtime. So a path's time now never goes back.
 
 **Cost.** Each replica seeks the previous entry of each changed file, and each listing opens one more iterator.
 
-**Open.** If a scan finds the file deleted before it returns with other content and the same size and mtime, the index no longer has what it replaces.
+**Archived files.** An independent test found the same for a file that replaces an archived one without an original, which never leaves the listing. The deletion of an archived
+file's entry now leaves a record, of 40 bytes and its path, and a path without an entry continues from its newest record.
 
-**Tests.** `TestEachContentOfAPathHasALaterSecond`, `TestRepeatedSyncsLeaveTheCurrentContent`.
+**Open.** If a file without an archive is deleted, or its collection is unpublished, before it returns with other content and the same size and mtime, the index no longer has what it replaces.
+The same record for every deletion would fix that, but could never be freed, since a client's download has no age limit: a scratch directory would grow every replica without a bound.
+One time for each collection would delay the time of every renamed file. Neither was built.
+
+**Tests.** `TestEachContentOfAPathHasALaterSecond`, `TestReplacementOfADeletedArchivedFileHasALaterSecond`, `TestRepeatedSyncsLeaveTheCurrentContent`.
