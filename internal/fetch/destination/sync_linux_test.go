@@ -27,6 +27,18 @@ func TestSmallFetchNeverSyncsTheFileSystem(t *testing.T) {
 	}
 }
 
+// An expected failure: see journal/leads/resources.md.
+func TestSmallFetchOfALinkNeedsNoSyncfsWithoutAJournal(t *testing.T) {
+	tree := openTree(t, t.TempDir(), Options{})
+	tree.syncer.fileSystemTraits = fileSystemTraits{linksNeedSyncfs: true}
+	_, err := tree.writeEntries(t, testEntry{path: "a", entryType: pb.EntryType_ENTRY_TYPE_SYMLINK, mode: 0o777, data: []byte("b")})
+	require.NoError(t, err)
+	needsSyncfs := tree.syncer.needsFinalSync.Swap(false)
+	require.NoError(t, tree.Root.Close())
+	require.True(t, needsSyncfs, "the expected failure is absent; update docs/known-issues.md")
+	t.Skip("expected failure: the fetch ends with a syncfs, which no timeout bounds")
+}
+
 func TestSyncfsIsBoundedByTheSizeOfTheFetch(t *testing.T) {
 	for _, test := range []struct {
 		itemCount, dirtySize int64
