@@ -10,6 +10,9 @@
 
 **Cost.** Three passes of xxHash over the items.
 
-**Not covered.** A change while the stripe is planned, in a field that no verification reads, and the items of a compaction.
+**Not covered.** A change while the stripe is planned, in a field that no verification reads.
 
-**Tests.** `TestStripeWithAChangedItemIsNotCommitted`.
+**Compactions**, fixed later. Nothing opens a moved record, so before the commit the agent derives the items and pieces from the plan again, and compares the plan with its
+checksum from before the first read. The request has the items' checksum too, which omits the runs of moved records. That costs two encodings and a copy of each item.
+
+**Tests.** `TestStripeWithAChangedItemIsNotCommitted`, `TestCompactionDetectsAChangedItem`.

@@ -252,6 +252,7 @@ func (c *compactor) writeTarget(
 	if hasVersion4(pipeline.job.Runtime) {
 		payload.addLabelSalts()
 	}
+	itemsChecksum := pack.SumItems(payload.items)
 	if recordBytes := payload.target.PayloadSize; stripe.PayloadSize > recordBytes {
 		payload.keyTable = newKeyTable(payload.sealer.GetPublicKey(), stripe.Id, payload.seed, payload.items, recordBytes)
 	}
@@ -267,10 +268,10 @@ func (c *compactor) writeTarget(
 	}}
 	commit := func(request *pb.CommitStripeRequest) (*pb.CommitStripeResponse, error) {
 		capsule, err := getVerifiedPackCapsule(payload.sealer, stripe.Id, payload.seed)
-		if err = cmp.Or(err, payload.verifyMaskedKeys()); err != nil {
+		if err = cmp.Or(err, payload.verifyItems(stripe.Id)); err != nil {
 			return nil, err
 		}
-		request.PackCapsule, request.Items = capsule, payload.items
+		request.PackCapsule, request.Items, request.ItemsChecksum = capsule, payload.items, &itemsChecksum
 		return pipeline.session.commitStripe(ctx, request)
 	}
 	return pipeline.sendStripe(ctx, reservation, paced, newStripeSignals(), commit)

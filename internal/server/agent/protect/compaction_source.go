@@ -50,17 +50,19 @@ type piece struct {
 
 // copiedContent holds the referenced bytes of the sources of a plan.
 type copiedContent struct {
-	plan       *pb.CompactionPlan
-	seeds      map[uint64]pack.Seed
-	readRanges rangeReader
-	isRetained bool
+	plan *pb.CompactionPlan
+	// planChecksum is that of plan as the core sent it.
+	planChecksum uint64
+	seeds        map[uint64]pack.Seed
+	readRanges   rangeReader
+	isRetained   bool
 	// piecesByTarget is in the order of each target's payload.
 	piecesByTarget [][]*piece
 	piecesBySource map[uint64][]*piece
 }
 
 func newCopiedContent(plan *pb.CompactionPlan, seeds map[uint64]pack.Seed, readRanges rangeReader) *copiedContent {
-	c := &copiedContent{plan: plan, seeds: seeds, readRanges: readRanges, piecesBySource: map[uint64][]*piece{}}
+	c := &copiedContent{plan: plan, planChecksum: sumPlan(plan), seeds: seeds, readRanges: readRanges, piecesBySource: map[uint64][]*piece{}}
 	var totalSize uint64
 	for _, target := range plan.Targets {
 		var pieces []*piece
