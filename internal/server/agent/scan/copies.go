@@ -137,9 +137,9 @@ func (s *scanner) checkRefilledAncestors(path string, old *statcache.Record) {
 }
 
 // isRestoreStarting reports whether the first entries beneath path include a temporary file of a fetch, or whether path is
-// the root and has only directories, none of which existed at recordTime.
+// the root and has only directories, none of which existed at recordTime, and one of which has the path of a recorded one.
 func (s *scanner) isRestoreStarting(path string, recordTime time.Time) bool {
-	hasTemporaryFile, hasDirectory, isNewSkeleton, entryCount := false, false, path == "", 0
+	hasTemporaryFile, hasRecordedDirectory, isNewSkeleton, entryCount := false, false, path == "", 0
 	for queue := []string{path}; len(queue) > 0 && !hasTemporaryFile && entryCount < maxTrackedPathCount; queue = queue[1:] {
 		directory, _, err := s.openDirectory(queue[0])
 		if err != nil {
@@ -153,7 +153,8 @@ func (s *scanner) isRestoreStarting(path string, recordTime time.Time) bool {
 					hasTemporaryFile = true
 				case entry.Name == "lost+found", s.Filter.IsExcluded(entryPath, isDirectory), slices.Contains(s.mountPoints, entryPath):
 				case isDirectory:
-					queue, hasDirectory = append(queue, entryPath), true
+					queue = append(queue, entryPath)
+					hasRecordedDirectory = hasRecordedDirectory || isNewSkeleton && s.hasRecordWithin(entryPath)
 					isNewSkeleton = isNewSkeleton && s.isRecreated(directory, entryPath, recordTime)
 				default:
 					isNewSkeleton = false
@@ -164,7 +165,16 @@ func (s *scanner) isRestoreStarting(path string, recordTime time.Time) bool {
 		})
 		directory.Close()
 	}
-	return hasTemporaryFile || isNewSkeleton && hasDirectory && !s.isArchived(path)
+	return hasTemporaryFile || isNewSkeleton && hasRecordedDirectory && !s.isArchived(path)
+}
+
+// hasRecordWithin is also true for a failed cache.
+func (s *scanner) hasRecordWithin(path string) bool {
+	for cached, err := range s.snapshot.ListRecords(dataset.JoinPath(path, "")) {
+		return cached.Path != "" || err != nil
+	}
+	record, err := s.snapshot.GetRecord(path)
+	return record != nil || err != nil
 }
 
 // isRecreated reports whether path, a directory in parent, was born after recordTime. Without a birth time, it reports whether

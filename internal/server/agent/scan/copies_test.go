@@ -149,6 +149,14 @@ func TestPartlyRefilledDirectoryDeletesNothing(t *testing.T) {
 	}
 }
 
+func TestNewDirectoryInPlaceOfTheOnlyOneNeedsNoConfirmation(t *testing.T) {
+	f := newFixture(t, "run1/result")
+	time.Sleep(fineTick)
+	require.NoError(t, os.Mkdir(f.getPath("run2"), 0o755))
+	require.NoError(t, os.RemoveAll(f.getPath("run1")))
+	f.requireExactScan(Job{})
+}
+
 func TestDrainedOrRegeneratedDirectoryNeedsNoConfirmation(t *testing.T) {
 	f := newFixture(t, "output/first", "output/second")
 	require.NoError(t, os.RemoveAll(f.getPath("output")))
