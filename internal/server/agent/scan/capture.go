@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/fedstore/fedstore/internal/base/bufferpool"
@@ -30,6 +31,8 @@ const (
 	// A capture waits for up to leaseTimeout until the file's writer has closed it.
 	leaseTimeout      = 2 * time.Second
 	leasePollInterval = time.Millisecond
+	// leasedReadSize is the size in bytes of each of the concurrent reads under a lease.
+	leasedReadSize = 4 << 20
 	// maxUnleasedReadCount bounds the reads without a lease that look for one with equal attributes before and after it.
 	maxUnleasedReadCount = 8
 )
@@ -170,28 +173,70 @@ func (e *examiner) readUnderLease(
 	ctx context.Context, descriptor dataset.File, reservation *readReservation,
 ) (stat dataset.Stat, data []byte, err error) {
 	deadline := time.Now().Add(leaseTimeout)
+	var buffer []byte
 	for range timing.Repeat(ctx, leasePollInterval, timing.FixedDelay, timing.Immediately) {
 		// The wait for memory precedes the lease, which blocks the writer.
 		waitStart := time.Now()
-		if err := reservation.reserveBytes(ctx, descriptor); err != nil {
-			return stat, nil, err
+		if buffer == nil {
+			if err := reservation.reserveBytes(ctx, descriptor); err != nil {
+				return stat, nil, err
+			}
+		}
+		release, isBusy := e.directory.AcquireLease(descriptor)
+		if release != nil && buffer == nil && reservation.size > leasedReadSize {
+			// This read takes the page faults and the disk's time out of the lease.
+			release()
+			buffer = make([]byte, reservation.size, reservation.size+leasedReadSize)
+			_ = readConcurrently(descriptor, buffer) // The file may have shrunk, and the next read reports any other error.
+			release, isBusy = e.directory.AcquireLease(descriptor)
 		}
 		deadline = deadline.Add(time.Since(waitStart))
-		release, isBusy := e.directory.AcquireLease(descriptor)
 		if release == nil && isBusy && time.Now().Before(deadline) {
-			reservation.releaseBytes()
+			if buffer == nil {
+				reservation.releaseBytes()
+			}
 			continue
 		} else if release == nil {
 			return stat, nil, nil
 		}
-		stat, data, err = e.readWholeFile(ctx, descriptor)
+		if stat, err = descriptor.GetFreshStat(); err == nil && CanCapture(stat) {
+			if uint64(cap(buffer)) < stat.Size || buffer == nil {
+				buffer = make([]byte, stat.Size)
+			}
+			data = buffer[:stat.Size]
+			err = readConcurrently(descriptor, data)
+		}
 		isAtomic := data == nil || err != nil || !e.directory.LeaseMissesMappings() || e.isStillCurrent(descriptor, stat, data)
 		if wasHeld := release(); !wasHeld || !isAtomic {
 			return stat, nil, nil
 		}
+		if err == nil {
+			err = readInspecting(ctx, bytes.NewReader(data), data)
+		}
 		return stat, data, err
 	}
 	return stat, nil, ctx.Err()
+}
+
+// readConcurrently fills data from the start of the file.
+func readConcurrently(descriptor dataset.File, data []byte) error {
+	var readers errgroup.Group
+	for offset := 0; offset < len(data); offset += leasedReadSize {
+		readers.Go(func() error {
+			_, err := descriptor.ReadAt(data[offset:min(len(data), offset+leasedReadSize)], int64(offset))
+			return err
+		})
+	}
+	return readers.Wait()
+}
+
+// readInspecting fills data from file, which may read data itself, and returns errCredential if it has one.
+func readInspecting(ctx context.Context, file io.ReaderAt, data []byte) (err error) {
+	reader := dataset.InspectingReader{File: file, Size: uint64(len(data)), ReportProgress: func(int) error { return ctx.Err() }}
+	for offset := 0; offset < len(data) && err == nil; offset += content.BlockSize {
+		_, err = reader.ReadAt(data[offset:min(len(data), offset+content.BlockSize)], int64(offset))
+	}
+	return err
 }
 
 // isStillCurrent reports whether the file has stat and data during a second read, in which any write through a mapping would set
@@ -238,9 +283,5 @@ func (e *examiner) readWholeFile(ctx context.Context, descriptor dataset.File) (
 		return stat, nil, err
 	}
 	data = make([]byte, stat.Size)
-	reader := dataset.InspectingReader{File: descriptor, Size: stat.Size, ReportProgress: func(int) error { return ctx.Err() }}
-	for offset := 0; offset < len(data) && err == nil; offset += content.BlockSize {
-		_, err = reader.ReadAt(data[offset:min(len(data), offset+content.BlockSize)], int64(offset))
-	}
-	return stat, data, err
+	return stat, data, readInspecting(ctx, descriptor, data)
 }
