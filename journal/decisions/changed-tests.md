@@ -34,6 +34,7 @@ changes of `741b1d0c`, `463cb3f5` and `e9e6c974`, without running them. It agree
 
 | Change | Verdict |
 |---|---|
+| `TestRepublishDoesNotShowAReplacedArchivedVersion`, `TestOnlyUnprotectArchivedEndsTheHold` | They assert the same listing for a plain reader instead of the owner, who [now sees the replaced version](../bugs/archive/overwritten_original_removes_archived_file.md). Not yet read by another |
 | `TestLostStripe` in virtual time | The same steps, timeout and assertions. `TestLostCopyIsReportedWhetherOrNotStoresAnswer` covers the race that it had shown |
 | `TestDivergedReplicas` | Each call keeps its limit of 2 minutes. Only the accidental limit on the sum of all waits is gone, which no promise states |
 | The whole-system model | Stricter for unstable copies, for a transfer's guests, and for a file that is named after its directory |
