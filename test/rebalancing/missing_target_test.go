@@ -46,6 +46,16 @@ func loseSites(t *testing.T, federation *simtest.Federation, sites ...string) {
 	}
 }
 
+// waitUntilRepaired allows for several scans, which are up to a minute apart.
+func waitUntilRepaired(t *testing.T, federation *simtest.Federation) {
+	for deadline := time.Now().Add(5 * time.Minute); time.Now().Before(deadline); {
+		if time.Sleep(10 * time.Second); getStatus(t, federation).Stripes.Degraded == 0 {
+			break
+		}
+	}
+	require.Zero(t, getStatus(t, federation).Stripes)
+}
+
 func TestStripeWithoutATargetIsRewrittenInANarrowerLayout(t *testing.T) {
 	t.Parallel()
 	topology := newRegionTopology(7)
@@ -62,7 +72,7 @@ func TestStripeWithoutATargetIsRewrittenInANarrowerLayout(t *testing.T) {
 			}
 		}
 		loseSites(t, federation, holders[4])
-		time.Sleep(time.Minute)
+		waitUntilRepaired(t, federation)
 		require.Equal(t, holders[:4], listHolders(t, federation))
 		requireIntact(t, federation, files)
 	})
@@ -94,8 +104,7 @@ func TestStoreBeyondItsGracePeriodIsNoRoomForRepair(t *testing.T) {
 		}
 		require.Greater(t, savedCount, 20)
 		loseSites(t, federation, "site06", "site07")
-		time.Sleep(time.Minute)
-		require.Zero(t, getStatus(t, federation).Stripes)
+		waitUntilRepaired(t, federation)
 	})
 }
 
