@@ -532,8 +532,10 @@ type StorageDisk struct {
 	// entry that made them so. An update has DiskReport.reconciled_log_index here.
 	UnconfirmedLogIndex uint64 `protobuf:"varint,122,opt,name=unconfirmed_log_index,json=unconfirmedLogIndex,proto3" json:"unconfirmed_log_index,omitempty"`
 	UnconfirmedStripeId uint64 `protobuf:"varint,123,opt,name=unconfirmed_stripe_id,json=unconfirmedStripeId,proto3" json:"unconfirmed_stripe_id,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The part of capacity_bytes that fragments cannot use: other files, and the reserves of the file system and the store.
+	UnusableBytes uint64 `protobuf:"varint,560,opt,name=unusable_bytes,json=unusableBytes,proto3" json:"unusable_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StorageDisk) Reset() {
@@ -653,6 +655,13 @@ func (x *StorageDisk) GetUnconfirmedLogIndex() uint64 {
 func (x *StorageDisk) GetUnconfirmedStripeId() uint64 {
 	if x != nil {
 		return x.UnconfirmedStripeId
+	}
+	return 0
+}
+
+func (x *StorageDisk) GetUnusableBytes() uint64 {
+	if x != nil {
+		return x.UnusableBytes
 	}
 	return 0
 }
@@ -3499,7 +3508,7 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\bKeyUsage\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12!\n" +
 	"\fstripe_count\x18\x02 \x01(\x04R\vstripeCount\x12!\n" +
-	"\fstored_bytes\x18\x03 \x01(\x04R\vstoredBytes\"\xe0\x03\n" +
+	"\fstored_bytes\x18\x03 \x01(\x04R\vstoredBytes\"\x8e\x04\n" +
 	"\vStorageDisk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12%\n" +
@@ -3516,7 +3525,8 @@ const file_fedstore_v1_durability_state_proto_rawDesc = "" +
 	"\rattachment_id\x18x \x01(\x06B\x04\x88\xb5\x18\x02R\fattachmentId\x12.\n" +
 	"\x10return_log_index\x18y \x01(\x04B\x04\x88\xb5\x18\x02R\x0ereturnLogIndex\x128\n" +
 	"\x15unconfirmed_log_index\x18z \x01(\x04B\x04\x88\xb5\x18\x02R\x13unconfirmedLogIndex\x128\n" +
-	"\x15unconfirmed_stripe_id\x18{ \x01(\x04B\x04\x88\xb5\x18\x02R\x13unconfirmedStripeIdJ\x04\b\t\x10\n" +
+	"\x15unconfirmed_stripe_id\x18{ \x01(\x04B\x04\x88\xb5\x18\x02R\x13unconfirmedStripeId\x12,\n" +
+	"\x0eunusable_bytes\x18\xb0\x04 \x01(\x04B\x04\x88\xb5\x18\x05R\runusableBytesJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
 	"\x10\v\"\xca\x06\n" +
 	"\fStorageStore\x12\x0e\n" +

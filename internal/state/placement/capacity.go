@@ -20,7 +20,8 @@ func getDiskRoom(disk *pb.StorageDisk, fragmentBytes uint64) uint64 {
 	if !isWorking(disk) || disk.Full && !disk.Slow {
 		return 0
 	}
-	freeBytes := min(disk.CapacityBytes-min(disk.UsedBytes, disk.CapacityBytes), maxCountedDiskBytes)
+	usableBytes := disk.CapacityBytes - min(disk.UnusableBytes, disk.CapacityBytes)
+	freeBytes := min(usableBytes-min(disk.UsedBytes, usableBytes), maxCountedDiskBytes)
 	return freeBytes - freeBytes%fragmentBytes
 }
 

@@ -58,6 +58,9 @@ func (s *service) ReportStore(ctx context.Context, request *pb.ReportStoreReques
 			disk.Slow, disk.AttachmentId, disk.UnconfirmedLogIndex = false, 0, 0
 		}
 	}
+	if s.replica.GetVersion(raftgroup.Durability) >= version.V5 {
+		setUnusableBytes(update, known, request)
+	}
 	hasNewEpoch := update.InstanceEpoch != 0 && update.InstanceEpoch != known.GetInstanceEpoch()
 	if hasNewEpoch {
 		// The check that admitted the call may have read a stale replica.
@@ -152,7 +155,7 @@ func newStoreUpdate(name string, known *pb.StorageStore, request *pb.ReportStore
 			continue
 		}
 		knownDisk := placement.GetDisk(known, report.Id)
-		reserveBytes, capacityBytes := min(maxFreeReserveBytes, report.CapacityBytes/20), knownDisk.GetCapacityBytes()
+		reserveBytes, capacityBytes := getFreeReserve(report), knownDisk.GetCapacityBytes()
 		if knownDisk.GetFull() {
 			reserveBytes *= 2
 		}
@@ -168,6 +171,10 @@ func newStoreUpdate(name string, known *pb.StorageStore, request *pb.ReportStore
 	return update
 }
 
+func getFreeReserve(report *pb.DiskReport) uint64 {
+	return min(maxFreeReserveBytes, report.CapacityBytes/20)
+}
+
 func isStoreChanged(known, update *pb.StorageStore) bool {
 	if known == nil || known.Down && !known.Unreadable ||
 		known.Address != update.Address || !slices.Equal(known.PublicKey, update.PublicKey) {
@@ -175,7 +182,7 @@ func isStoreChanged(known, update *pb.StorageStore) bool {
 	}
 	for _, disk := range update.Disks {
 		knownDisk := placement.GetDisk(known, disk.Id)
-		if knownDisk == nil || knownDisk.Failed || knownDisk.Path != disk.Path ||
+		if knownDisk == nil || knownDisk.Failed || knownDisk.Path != disk.Path || knownDisk.UnusableBytes != disk.UnusableBytes ||
 			knownDisk.CapacityBytes != disk.CapacityBytes || knownDisk.Full != disk.Full || knownDisk.Slow != disk.Slow {
 			return true
 		}

@@ -92,7 +92,7 @@ func (t *Transaction) UpdateStore(command *pb.UpdateStoreCommand) error {
 			store.Disks = append(store.Disks, disk)
 		}
 		disk.Path, disk.CapacityBytes, disk.Failed, disk.Full = diskUpdate.Path, diskUpdate.CapacityBytes, diskUpdate.Failed, diskUpdate.Full
-		disk.Slow = diskUpdate.Slow
+		disk.Slow, disk.UnusableBytes = diskUpdate.Slow, diskUpdate.UnusableBytes
 		if !disk.Failed {
 			disk.FailedSinceNs = 0
 			wasAbsent := wasFailed[disk.Id] || wasDown && !store.Down
