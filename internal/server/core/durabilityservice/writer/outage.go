@@ -1,15 +1,16 @@
 package writer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
-	"github.com/fedstore/fedstore/internal/state/downtime"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/durability/stripestate"
 	"github.com/fedstore/fedstore/internal/state/placement"
+	"github.com/fedstore/fedstore/internal/state/repair"
 )
 
 // planFunc may change the table of its argument.
@@ -25,20 +26,18 @@ func isCausedByOutage(state local.Snapshot, planErr error, plan planFunc) bool {
 	if err != nil {
 		return false
 	}
-	header, err := keyspace.GetHeader(state)
-	if err != nil {
+	nowNanos := time.Now().UnixNano()
+	overdueStores, err := repair.ListOverdueStores(state, table, nowNanos)
+	if err != nil || repair.FailOverdueStores(state, table, nowNanos) != nil {
 		return false
 	}
 	hasOutage := false
 	for _, site := range table.Sites {
-		isAway := site.State == pb.SiteState_SITE_STATE_AWAY
-		if isAway || site.State == pb.SiteState_SITE_STATE_UNREACHABLE {
+		if site.State == pb.SiteState_SITE_STATE_AWAY || site.State == pb.SiteState_SITE_STATE_UNREACHABLE {
 			site.State, hasOutage = pb.SiteState_SITE_STATE_UP, true
 		}
 		for _, store := range site.Stores {
-			grace := downtime.GetRemainingGrace(store.Outages, store.DownSinceNs, time.Duration(header.RepairGracePeriodNs))
-			isExpectedBack := (isAway || time.Since(time.Unix(0, store.DownSinceNs)) < grace) && !placement.IsStoreLost(store)
-			if store.Down && site.State == pb.SiteState_SITE_STATE_UP && isExpectedBack {
+			if store.Down && site.State == pb.SiteState_SITE_STATE_UP && !slices.Contains(overdueStores, store) {
 				store.Down, hasOutage = false, true
 			}
 		}
