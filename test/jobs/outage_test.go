@@ -94,7 +94,7 @@ func TestProtectIsRefusedOnceStoresHaveExceededTheirGracePeriod(t *testing.T) {
 
 func TestJobOutlastsTheReservationsOfItsKilledAgent(t *testing.T) {
 	runFixture(t, newSmallFiles(), func(f *fixture) {
-		f.RunAsAdmin(f.t, ownerSite, "quota", "set", sim.GetUser(ownerSite), "5MB")
+		f.RunAsAdmin(f.t, ownerSite, "quota", "set", sim.GetUser(ownerSite), "3500kB")
 		jobID := f.startSlowUpload()
 		f.killTargets(ownerAgent)()
 		f.runCommand(0, "job", "wait", jobID, "--timeout", "3m")
