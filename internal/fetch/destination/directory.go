@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	ownerBits fs.FileMode = 0o700
+	ownerBits, ownerReadBit fs.FileMode = 0o700, 0o400
 	// maxModeRetryCount bounds how often one operation makes a directory writable. Another fetch that
 	// finishes the directory makes it read-only again.
 	maxModeRetryCount = 3
@@ -106,12 +106,11 @@ func (d *Directory) openInParent(parent *openDirectory, mode openMode) (*openDir
 	if !info.IsDir() {
 		return nil, ErrContended
 	}
-	open, err := parent.openChild(info)
-	if errors.Is(err, fs.ErrPermission) && mode != openReadOnly && d.version != nil {
-		if parent.root.Chmod(info.Name(), addOwnerBits(info.Mode())) == nil {
-			open, err = parent.openChild(info)
-		}
+	openChild := parent.openChild
+	if mode != openReadOnly && d.version != nil {
+		openChild = parent.openChildAsOwner
 	}
+	open, err := openChild(info)
 	if err != nil || d.isRestricted {
 		return open, err
 	}
@@ -125,12 +124,6 @@ func (d *Directory) openInParent(parent *openDirectory, mode openMode) (*openDir
 	if err := d.tree.acceptRefusal(d.restrictMode(open), d.path, open.handle, forbiddenBits); err != nil {
 		open.closeDirectory()
 		return nil, fmt.Errorf("restrict directory %q to mode %04o: %w", d.path, d.version.GetMode(), err)
-	}
-	if d.isArchived && d.isNew {
-		if err := d.writeMarker(open); err != nil {
-			open.closeDirectory()
-			return nil, err
-		}
 	}
 	if !d.isCreated {
 		d.restrictNewDescendants(open.handle, d.version, d.parent.clearedNewDescendantBits)
@@ -151,6 +144,11 @@ func (d *Directory) findOrCreate(parent *openDirectory, mode openMode) (fs.FileI
 		}
 		if err := d.tree.Mirror.claimDirectory(parent, d.path); err != nil {
 			return nil, err
+		}
+		if d.isArchived {
+			if err := d.writeMarker(parent); err != nil {
+				return nil, err
+			}
 		}
 		if err := parent.root.Mkdir(name, creationMode); err == nil {
 			d.isCreated, d.isNew = true, true
@@ -256,7 +254,7 @@ func (d *Directory) Release() {
 			d.tree.treeOptions.ReportFailure([]byte(d.path), err)
 		}
 		if err != nil && d.parent != nil {
-			d.parent.recordFailure()
+			d.parent.recordFailure(d.getMarkerName())
 		}
 		d.listedNames = nil
 		d.storedNames.clearNames()
@@ -283,7 +281,8 @@ func (d *Directory) finishDirectory(open *openDirectory) error {
 	if err := d.checkDistinctNames(open); err != nil {
 		return err
 	}
-	if err := d.consumeMarker(open); err != nil {
+	hasMarker, err := d.loadMarker()
+	if err != nil {
 		return err
 	}
 	if err := d.sweepDirectory(open); err != nil {
@@ -296,6 +295,9 @@ func (d *Directory) finishDirectory(open *openDirectory) error {
 	if d.version != nil {
 		// Another user's directory keeps its attributes. openInParent has checked its mode.
 		err = d.tree.acceptRefusal(d.setAttributes(open), d.path, open.handle, 0)
+	}
+	if err == nil && hasMarker {
+		err = d.parent.withOpen(openExisting, d.removeMarker)
 	}
 	d.tree.syncDirectory(d.path, handle, getDevice(open.info))
 	if d.parent == nil {

@@ -1,9 +1,11 @@
 package destination
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"path"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -12,23 +14,32 @@ import (
 
 // A fetch may restore an archived directory into its collection's root. The agent then indexes the unfinished directory, whose
 // attributes hide the archived ones from a repetition of that fetch. So such a directory has a marker with them until it is finished.
-
-// markerName is that of a partial file of ".", so that scans skip it.
-var markerName = formatTemporaryName(xxhash.Sum64String("."), 0, partialSuffix)
+// The marker is in the parent directory, where it can precede the creation and outlast the last change of the attributes.
 
 const (
 	// markerFormat has the mode, and the mtime in nanoseconds.
 	markerFormat = "%o %d\n"
-	// markerTimeTolerance covers the coarsest timestamps, and the time between the creations of a directory and its marker.
+	// markerTimeTolerance covers the coarsest timestamps.
 	markerTimeTolerance = 5 * time.Second
 )
 
 // MarkArchived states that only an archive has d. It must precede the entries beneath d.
 func (d *Directory) MarkArchived() { d.isArchived = true }
 
-// writeMarker follows the creation of d.
-func (d *Directory) writeMarker(open *openDirectory) error {
-	file, err := open.root.OpenFile(markerName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+// getMarkerName returns the name of a partial file of d, so that scans skip it.
+func (d *Directory) getMarkerName() string {
+	return formatTemporaryName(xxhash.Sum64String(path.Base(d.path)), 0, partialSuffix)
+}
+
+// writeMarker precedes the creation of d in parent. It does nothing if d exists.
+func (d *Directory) writeMarker(parent *openDirectory) error {
+	if _, err := parent.root.Lstat(path.Base(d.path)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := d.removeMarker(parent); err != nil {
+		return err
+	}
+	file, err := parent.root.OpenFile(d.getMarkerName(), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return ignoreError(err, fs.ErrExist)
 	}
@@ -39,22 +50,26 @@ func (d *Directory) writeMarker(open *openDirectory) error {
 	return err
 }
 
-// consumeMarker removes the marker of d, if it has one. If the listing shows the unfinished directory, the marker's attributes
+// loadMarker reports whether d has a marker. If the listing shows the unfinished directory, the marker's attributes
 // replace those of d.version, except for a mode that the owner has changed since.
-func (d *Directory) consumeMarker(open *openDirectory) error {
-	if d.version == nil || d.isNew && !d.isArchived {
-		return nil
+func (d *Directory) loadMarker() (hasMarker bool, _ error) {
+	if d.parent == nil || d.version == nil || d.isNew && !d.isArchived {
+		return false, nil
 	}
-	file, err := open.openName(markerName, os.O_RDONLY)
+	var file *os.File
+	err := d.parent.withOpen(openReadOnly, func(parent *openDirectory) (err error) {
+		file, err = parent.openName(d.getMarkerName(), os.O_RDONLY)
+		return err
+	})
 	if err != nil {
-		return nil //nolint:nilerr // It has none, or another user's.
+		return false, nil //nolint:nilerr // It has none, or another user's.
 	}
 	defer file.Close()
 	archived := proto.CloneOf(d.version)
 	_, scanErr := fmt.Fscanf(file, markerFormat, &archived.Mode, &archived.MtimeNs) // A crash may have left it empty.
 	info, err := file.Stat()
 	if err != nil {
-		return err
+		return false, err
 	}
 	if scanErr == nil && !d.isArchived && d.version.MtimeNs >= info.ModTime().Add(-markerTimeTolerance).UnixNano() {
 		if addOwnerBits(fs.FileMode(archived.Mode)).Perm() != fs.FileMode(d.version.Mode).Perm() {
@@ -62,5 +77,9 @@ func (d *Directory) consumeMarker(open *openDirectory) error {
 		}
 		d.version = archived
 	}
-	return ignoreError(open.root.Remove(markerName), fs.ErrNotExist)
+	return true, nil
+}
+
+func (d *Directory) removeMarker(parent *openDirectory) error {
+	return ignoreError(parent.root.Remove(d.getMarkerName()), fs.ErrNotExist)
 }

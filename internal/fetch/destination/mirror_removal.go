@@ -63,6 +63,13 @@ type unlistedRemover struct {
 	// endedPaths are the entries of parent whose records end once it has been synced.
 	endedPaths []string
 	spellings  spellingChecker
+	// widened has the directories that widenAncestors has changed for parent, outermost first.
+	widened []directoryMode
+}
+
+type directoryMode struct {
+	path string
+	mode fs.FileMode
 }
 
 // KeepSubtrees excludes files and subtrees from RemoveUnlisted and ScanRemovals.
@@ -150,6 +157,10 @@ func (r *unlistedRemover) removePath(entryPath string, reportKept func(path []by
 		r.leaveParent()
 		r.parentPath = path.Dir(entryPath)
 		r.parent, r.parentErr = r.top.openDescendant(r.parentPath)
+		if errors.Is(r.parentErr, fs.ErrPermission) {
+			r.widenAncestors(entryPath)
+			r.parent, r.parentErr = r.top.openDescendant(r.parentPath)
+		}
 	}
 	r.options.Progress.ReportProgress()
 	isRemoved, err := true, ignoreError(r.parentErr, fs.ErrNotExist)
@@ -185,6 +196,24 @@ func (r *unlistedRemover) removePath(entryPath string, reportKept func(path []by
 	return nil
 }
 
+// widenAncestors adds the owner's bits to the mirrored directories above entryPath that lack one, until leaveParent.
+func (r *unlistedRemover) widenAncestors(entryPath string) {
+	for index := range len(entryPath) {
+		if entryPath[index] != '/' {
+			continue
+		}
+		ancestor := entryPath[:index]
+		info, err := r.top.root.Lstat(ancestor)
+		if err != nil || !info.IsDir() {
+			return
+		}
+		if info.Mode()&ownerBits != ownerBits && IsDirectory(r.Mirror.state.GetRecord(ancestor).GetVersion()) &&
+			r.top.root.Chmod(ancestor, addOwnerBits(info.Mode())) == nil {
+			r.widened = append(r.widened, directoryMode{ancestor, info.Mode()})
+		}
+	}
+}
+
 // leaveParent gives the directory its mode and mtime back, since the listing has set those.
 func (r *unlistedRemover) leaveParent() {
 	var err error
@@ -194,6 +223,9 @@ func (r *unlistedRemover) leaveParent() {
 			syncDescriptor(parent.handle, true))
 		parent.closeDirectory()
 	}
+	for _, directory := range slices.Backward(r.widened) {
+		err = errors.Join(err, r.top.root.Chmod(directory.path, directory.mode))
+	}
 	if err != nil {
 		r.treeOptions.ReportFailure([]byte(r.parentPath), err)
 	} else {
@@ -201,5 +233,5 @@ func (r *unlistedRemover) leaveParent() {
 			r.Mirror.state.SetRecord(&pb.MirrorRecord{Path: []byte(ended)})
 		}
 	}
-	r.parent, r.endedPaths = nil, nil
+	r.parent, r.endedPaths, r.widened = nil, nil, nil
 }

@@ -62,6 +62,31 @@ func (d *openDirectory) openChild(expected fs.FileInfo) (*openDirectory, error) 
 	return child, err
 }
 
+// openChildAsOwner is openChild, but adds the owner's bits to a mode that prevents it. The caller sets the final mode.
+func (d *openDirectory) openChildAsOwner(expected fs.FileInfo) (*openDirectory, error) {
+	child, err := d.openChild(expected)
+	if errors.Is(err, fs.ErrPermission) && d.root.Chmod(expected.Name(), addOwnerBits(expected.Mode())) == nil {
+		return d.openChild(expected)
+	}
+	return child, err
+}
+
+// openUnreadable is openRegular for reading a file whose mode lacks ownerReadBit. It has that bit only during the call.
+func (d *openDirectory) openUnreadable(expected fs.FileInfo) (*os.File, error) {
+	if err := d.root.Chmod(expected.Name(), expected.Mode()|ownerReadBit); err != nil {
+		return nil, err
+	}
+	file, err := d.openRegular(expected, os.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	if err := file.Chmod(expected.Mode()); err != nil {
+		_ = file.Close()
+		return nil, err
+	}
+	return file, nil
+}
+
 // openRegular opens the regular file that expected, a result of Lstat, describes.
 func (d *openDirectory) openRegular(expected fs.FileInfo, flag int) (*os.File, error) {
 	file, err := d.root.OpenFile(expected.Name(), flag, 0)

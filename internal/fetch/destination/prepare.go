@@ -3,6 +3,7 @@ package destination
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io/fs"
 	"os"
 
@@ -141,6 +142,11 @@ func (f *File) inspectSymlink(parent *openDirectory, info fs.FileInfo) error {
 // about its content.
 func (f *File) inspectContent(ctx context.Context, parent *openDirectory, info fs.FileInfo) error {
 	existing, err := parent.openRegular(info, os.O_RDONLY)
+	if errors.Is(err, fs.ErrPermission) && f.known.GetIsOwn() {
+		return nil // The mirror replaces it. A chmod would change the stamp that proves its ownership.
+	} else if errors.Is(err, fs.ErrPermission) && (info.Mode()|f.getMode())&ownerReadBit == 0 {
+		existing, err = parent.openUnreadable(info)
+	}
 	if err != nil {
 		return err
 	}

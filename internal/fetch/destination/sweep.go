@@ -245,7 +245,7 @@ func (d *openDirectory) removeEntry(entryPath string, selected *removal) (isRemo
 }
 
 func (d *openDirectory) removeChildren(entryPath string, info fs.FileInfo, selected *removal) (keptCount int, _ error) {
-	child, err := d.openChild(info)
+	child, err := d.openChildAsOwner(info)
 	if err != nil {
 		return 0, err
 	}
