@@ -392,6 +392,7 @@ type SignInProgress struct {
 	//
 	//	*SignInProgress_Prompt
 	//	*SignInProgress_Enrollment
+	//	*SignInProgress_ProviderOutage
 	Step          isSignInProgress_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -452,6 +453,15 @@ func (x *SignInProgress) GetEnrollment() *EnrollmentResponse {
 	return nil
 }
 
+func (x *SignInProgress) GetProviderOutage() string {
+	if x != nil {
+		if x, ok := x.Step.(*SignInProgress_ProviderOutage); ok {
+			return x.ProviderOutage
+		}
+	}
+	return ""
+}
+
 type isSignInProgress_Step interface {
 	isSignInProgress_Step()
 }
@@ -464,9 +474,16 @@ type SignInProgress_Enrollment struct {
 	Enrollment *EnrollmentResponse `protobuf:"bytes,2,opt,name=enrollment,proto3,oneof"`
 }
 
+type SignInProgress_ProviderOutage struct {
+	// Why a poll of the provider has failed, or empty once it answers again. The prompt stays valid.
+	ProviderOutage string `protobuf:"bytes,3,opt,name=provider_outage,json=providerOutage,proto3,oneof"`
+}
+
 func (*SignInProgress_Prompt) isSignInProgress_Step() {}
 
 func (*SignInProgress_Enrollment) isSignInProgress_Step() {}
+
+func (*SignInProgress_ProviderOutage) isSignInProgress_Step() {}
 
 var File_fedstore_v1_enrollment_proto protoreflect.FileDescriptor
 
@@ -499,12 +516,13 @@ const file_fedstore_v1_enrollment_proto_rawDesc = "" +
 	"\rkey_signature\x18\x02 \x01(\fR\fkeySignature\"V\n" +
 	"\fSignInPrompt\x12)\n" +
 	"\x10verification_url\x18\x01 \x01(\tR\x0fverificationUrl\x12\x1b\n" +
-	"\tuser_code\x18\x02 \x01(\tR\buserCode\"\x90\x01\n" +
+	"\tuser_code\x18\x02 \x01(\tR\buserCode\"\xbb\x01\n" +
 	"\x0eSignInProgress\x123\n" +
 	"\x06prompt\x18\x01 \x01(\v2\x19.fedstore.v1.SignInPromptH\x00R\x06prompt\x12A\n" +
 	"\n" +
 	"enrollment\x18\x02 \x01(\v2\x1f.fedstore.v1.EnrollmentResponseH\x00R\n" +
-	"enrollmentB\x06\n" +
+	"enrollment\x12)\n" +
+	"\x0fprovider_outage\x18\x03 \x01(\tH\x00R\x0eproviderOutageB\x06\n" +
 	"\x04step2\xb8\x02\n" +
 	"\n" +
 	"Enrollment\x12M\n" +
@@ -572,6 +590,7 @@ func file_fedstore_v1_enrollment_proto_init() {
 	file_fedstore_v1_enrollment_proto_msgTypes[6].OneofWrappers = []any{
 		(*SignInProgress_Prompt)(nil),
 		(*SignInProgress_Enrollment)(nil),
+		(*SignInProgress_ProviderOutage)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

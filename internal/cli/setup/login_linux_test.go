@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"strings"
@@ -206,4 +207,30 @@ func TestSignInWithoutProvider(t *testing.T) {
 	h.initializeFederation()
 	h.serveSite(1, "core", "gateway")
 	require.Contains(t, h.runCommand(3, "alice", "login", "--site-file", h.createToken("site", "export")), "no identity provider")
+}
+
+func TestOutageOfTheTokenEndpointEndsLoginAtItsTimeout(t *testing.T) {
+	h := newHarness(t)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	var codeCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set("Content-Type", "application/json")
+		switch request.URL.Path {
+		case "/token":
+			http.Error(response, "maintenance", http.StatusServiceUnavailable)
+		case "/device":
+			if codeCount.Add(1) > 1 {
+				cancel()
+			}
+			fmt.Fprint(response, `{"device_code": "code", "user_code": "code", "interval": 1}`)
+		default:
+			fmt.Fprintf(response, `{"issuer": "%[1]s", "device_authorization_endpoint": "%[1]s/device", "token_endpoint": "%[1]s/token"}`, "http://"+request.Host)
+		}
+	}))
+	defer server.Close()
+	arguments := []string{"--profile", h.getPath("alice"), "login", "--site-file", h.startSiteWithProvider(server.URL, ""), "--timeout", "3s"}
+	var output strings.Builder
+	require.Equal(t, 4, cli.Run(ctx, arguments, &output, &output), "%s", &output)
+	require.NoError(t, ctx.Err(), "%s", &output)
 }

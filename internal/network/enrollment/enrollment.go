@@ -57,7 +57,7 @@ func EnrollUser(ctx context.Context, token *Token, key ed25519.PrivateKey, proxy
 
 // SignIn has key certified for the user who authenticates at the identity provider of the site in
 // siteFile. It passes the provider's prompt to showPrompt, and then waits for the user, however
-// long that takes. connectTimeout bounds the time before the prompt.
+// long that takes. connectTimeout bounds the time before the prompt, and each outage of the provider after it.
 func SignIn(ctx context.Context, siteFile *Token, key ed25519.PrivateKey, proxy transport.Proxy, connectTimeout time.Duration, showPrompt func(*pb.SignInPrompt)) (*identity.Credentials, *pb.SiteRegistry, error) {
 	trust := identity.NewTrust(siteFile.Issuer)
 	dialer := transport.NewDialer(nil, trust, proxy)
@@ -68,20 +68,33 @@ func SignIn(ctx context.Context, siteFile *Token, key ed25519.PrivateKey, proxy 
 	defer cancel()
 	timer := time.AfterFunc(connectTimeout, cancel)
 	defer timer.Stop()
+	var providerOutage string
 	response, err := CallGateway(ctx, dialer, trust, site.Name, pb.NewEnrollmentClient,
 		func(client pb.EnrollmentClient) (*pb.EnrollmentResponse, error) {
 			stream, err := client.SignIn(ctx, &pb.SignInRequest{PublicKey: publicKey, KeySignature: ed25519.Sign(key, proof)})
 			var progress *pb.SignInProgress
 			for err == nil && progress.GetEnrollment() == nil {
-				if progress, err = stream.Recv(); progress.GetPrompt() != nil {
+				progress, err = stream.Recv()
+				switch step := progress.GetStep().(type) {
+				case *pb.SignInProgress_Prompt:
 					timer.Stop()
 					defer timer.Reset(connectTimeout) // for another attempt
-					showPrompt(progress.GetPrompt())
+					providerOutage = ""
+					showPrompt(step.Prompt)
+				case *pb.SignInProgress_ProviderOutage:
+					if step.ProviderOutage == "" {
+						timer.Stop()
+					} else if providerOutage == "" {
+						timer.Reset(connectTimeout)
+					}
+					providerOutage = step.ProviderOutage
 				}
 			}
 			return progress.GetEnrollment(), err
 		})
-	if err != nil {
+	if errcode.Get(err) == errcode.Unavailable && providerOutage != "" {
+		return nil, nil, errcode.New(errcode.Unavailable, "%s", providerOutage)
+	} else if err != nil {
 		return nil, nil, err
 	}
 	credentials, err := identity.NewCredentials(key, response.Certificate)

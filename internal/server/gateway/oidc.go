@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -71,6 +72,9 @@ func (e *enrollment) SignIn(request *pb.SignInRequest, stream grpc.ServerStreami
 	}
 	authenticated, err := e.provider.runDeviceFlow(stream.Context(), func(prompt *pb.SignInPrompt) error {
 		return stream.Send(&pb.SignInProgress{Step: &pb.SignInProgress_Prompt{Prompt: prompt}})
+	}, func(cause string) {
+		// A failed Send also ends the stream's context.
+		_ = stream.Send(&pb.SignInProgress{Step: &pb.SignInProgress_ProviderOutage{ProviderOutage: cause}})
 	})
 	if err != nil {
 		e.runtime.Logger.Info("sign-in failed", "error", err)
@@ -106,7 +110,7 @@ func (e *enrollment) signInAccount(ctx context.Context, authenticated account, s
 
 // runDeviceFlow authenticates a person as RFC 8628 describes. It reads the provider's metadata
 // each time, so the gateway starts, and keys rotate, whatever the provider's state.
-func (p *provider) runDeviceFlow(ctx context.Context, sendPrompt func(*pb.SignInPrompt) error) (account, error) {
+func (p *provider) runDeviceFlow(ctx context.Context, sendPrompt func(*pb.SignInPrompt) error, reportOutage func(cause string)) (account, error) {
 	if !p.pending.TryAcquire(1) {
 		return account{}, errcode.New(errcode.Unavailable, "%d sign-ins are already pending", maxPendingSignInCount)
 	}
@@ -128,7 +132,7 @@ func (p *provider) runDeviceFlow(ctx context.Context, sendPrompt func(*pb.SignIn
 	if err := sendPrompt(&pb.SignInPrompt{VerificationUrl: cmp.Or(device.VerificationURIComplete, device.VerificationURI), UserCode: device.UserCode}); err != nil {
 		return account{}, err
 	}
-	token, err := client.DeviceAccessToken(ctx, device)
+	token, err := p.pollForToken(ctx, client, device, reportOutage)
 	var refusal *oauth2.RetrieveError
 	switch {
 	case errors.As(err, &refusal) && refusal.ErrorCode == "access_denied":
@@ -139,6 +143,30 @@ func (p *provider) runDeviceFlow(ctx context.Context, sendPrompt func(*pb.SignIn
 		return account{}, p.wrapError(ctx, "poll for the token", err)
 	}
 	return p.verifyToken(ctx, discovered, token)
+}
+
+// pollForToken keeps the code of device, which the user may be typing, while the provider is unavailable. It calls reportOutage
+// with the cause of each such failure, and with "" at the next answer.
+func (p *provider) pollForToken(ctx context.Context, client *oauth2.Config, device *oauth2.DeviceAuthResponse, reportOutage func(cause string)) (*oauth2.Token, error) {
+	if !device.Expiry.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, device.Expiry)
+		defer cancel()
+	}
+	detector := getOutageDetector(ctx)
+	defer func() { detector.reportAnswer = nil }()
+	for {
+		token, err := client.DeviceAccessToken(ctx, device) // It waits for the poll interval first.
+		if err == nil || ctx.Err() != nil {
+			return token, err
+		}
+		cause := p.wrapError(ctx, "poll for the token", err)
+		if errcode.Get(cause) != errcode.Unavailable {
+			return nil, err
+		}
+		reportOutage(cause.Error())
+		detector.reportAnswer = sync.OnceFunc(func() { reportOutage("") })
+	}
 }
 
 func (p *provider) discoverClient(ctx context.Context) (*oidc.Provider, *oauth2.Config, error) {

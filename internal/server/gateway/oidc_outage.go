@@ -14,6 +14,8 @@ type outageDetector struct {
 	transport http.RoundTripper
 	// isUnavailable describes the last request.
 	isUnavailable atomic.Bool
+	// reportAnswer, if set, is called after a request that clears isUnavailable. It may change only between requests.
+	reportAnswer func()
 }
 
 type outageDetectorKey struct{}
@@ -21,6 +23,9 @@ type outageDetectorKey struct{}
 func (d *outageDetector) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := d.transport.RoundTrip(request)
 	d.isUnavailable.Store(err != nil || response.StatusCode == http.StatusTooManyRequests || response.StatusCode >= http.StatusInternalServerError)
+	if d.reportAnswer != nil && !d.isUnavailable.Load() {
+		d.reportAnswer()
+	}
 	return response, err
 }
 
