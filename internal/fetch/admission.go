@@ -61,17 +61,24 @@ func (e *Engine) getLinkStatus() *pb.DownloadStatus {
 	return nil
 }
 
-// getExpectedRate returns the bytes per second below which an origin is slow, on a link of linkRate. The origin's rate is 0 if unknown.
-func (e *Engine) getExpectedRate(linkRate float64, origin sourceLoad) float64 {
+// divideLinkRates returns this download's parts of the declared rates of the reader's link and of the origin's, in bytes per
+// second. Below the first, the origin is slow. origin.rate is 0 if unknown.
+func (e *Engine) divideLinkRates(linkRate, originLinkRate float64, origin sourceLoad) (expectedRate, originShare float64) {
 	status := e.getLinkStatus()
 	if status == nil {
-		return linkRate
+		return linkRate, originLinkRate
+	}
+	downloadCount, sourceCount := float64(status.DownloadCount), float64(max(status.SourceDownloadCount, 1))
+	probesLink := status.ProbesLink
+	if originLinkRate < slowLinkShare*linkRate {
+		originLinkRate /= sourceCount
+		probesLink = probesLink || originLinkRate < verySlowLinkShare*linkRate/downloadCount
 	}
 	isShort := origin.weight < maxShortWeight && (origin.rate == 0 || origin.getSeconds() < maxShortDuration.Seconds())
-	if measuredRate := float64(status.BytesPerSecond); measuredRate > linkRate/2 || !status.ProbesLink && (status.HasWaitingDownloads || isShort) {
+	if measuredRate := float64(status.BytesPerSecond); measuredRate > linkRate/2 || !probesLink && (status.HasWaitingDownloads || isShort) {
 		linkRate = max(measuredRate/busyRateDivisor, linkRate/maxRateDivisor)
 	}
-	return linkRate / float64(status.DownloadCount)
+	return linkRate / downloadCount, originLinkRate
 }
 
 func (f *file) needsRemoteOrigin(readerSite string) bool {

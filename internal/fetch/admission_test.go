@@ -183,3 +183,34 @@ func TestIdleSharedLinkAddsFragmentsToASlowOrigin(t *testing.T) {
 		})
 	}
 }
+
+func TestBacklogAddsFragmentsToAnOriginWithASlowDeclaredLink(t *testing.T) {
+	t.Parallel()
+	const linkRate, downloadCount, originRate = 120 * megabyte, 10, megabyte / 2
+	for name, test := range map[string]struct {
+		declaredOriginRate uint64
+		usesFragments      bool
+	}{
+		"declared slow origin":           {2 * originRate, true},
+		"one of many origins":            {linkRate, false},
+		"declared above the part of one": {linkRate / 5, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFakeFederation()
+				f.addFile(1, "file", 4*megabyte)
+				f.protectEntries(t, 32<<20)
+				engine := NewEngine(&linkedFederation{
+					f, &modelLink{rate: linkRate}, &modelLink{rate: originRate}, &modelLink{rate: linkRate}, [2]uint64{linkRate, test.declaredOriginRate},
+				}, testTimeout)
+				engine.SetAdmission(&fakeAdmission{status: &pb.DownloadStatus{
+					DownloadCount: downloadCount, SourceDownloadCount: 2, BytesPerSecond: downloadCount * originRate, HasWaitingDownloads: true,
+				}}, "reader", false)
+				result := f.fetchWithEngine(t, engine, t.TempDir(), SourceAuto)
+				require.NoError(t, result.err)
+				require.Empty(t, result.failures)
+				require.Equal(t, test.usesFragments, f.callCounts["group"] > 0)
+			})
+		})
+	}
+}

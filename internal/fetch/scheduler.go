@@ -145,16 +145,16 @@ func (l sourceLoad) getSeconds() float64 { return l.weight / l.rate }
 func (s *scheduler) getLinkRates() (reader, origin float64) {
 	readerRate, originRate := s.engine.federation.GetLinkRates(s.site)
 	reader = cmp.Or(float64(readerRate), defaultLinkRate)
-	origin = cmp.Or(float64(originRate), reader)
-	// One other site may well be a slow reader.
-	if s.siteCount > 2 {
-		origin /= float64(s.siteCount)
-	}
 	load := sourceLoad{weight: float64(s.sumOriginWeights())}
 	if s.origin.hasSamples(minSampleCount) {
 		load.rate = s.origin.getRate(maxSampleCount)
 	}
-	return s.engine.getExpectedRate(reader, load), origin
+	reader, origin = s.engine.divideLinkRates(reader, cmp.Or(float64(originRate), reader), load)
+	// One other site may well be a slow reader.
+	if s.siteCount > 2 {
+		origin /= float64(s.siteCount)
+	}
+	return reader, origin
 }
 
 func (s *scheduler) reportSiteCount(siteCount int) {

@@ -33,6 +33,7 @@ the senders' links are shared with other sites. A stream holds the slot, so a ki
 | Slow sources or disks | A job below a quarter of the mean rate does not count. If all are slow, one more starts after 10 ms times the square of their number, and at least 1 s |
 | A job behind long ones of its size | It [starts anyway](../bugs/overload/fetch_waits_behind_long_fetches.md) once the queue has not advanced for 30 s |
 | Machines slower than the link | Jobs on the [machine with the fewest](../bugs/overload/fetches_crowd_on_few_machines.md) admitted ones come first |
+| Many jobs from one slow origin | They [add fragments](../bugs/fetch/simultaneous_fetches_stay_on_slow_origin.md), and [leave an idle link](../bugs/overload/fetch_waits_on_idle_link_behind_slow_origin.md) to jobs from other sites |
 | Uplinks | Jobs from a site that no admitted job reads come first |
 | The gateway | Its reads count, but do not wait: S3 clients time out |
 
@@ -82,6 +83,18 @@ The clients alternated against the same nodes. The first two rows have 200 MB on
 | The origin is suspended | 8.9, 8.7, 9.0, 8.9 | 8.9, 8.9, 8.8, 8.7 |
 | The same earlier, with 0da1058d, under load averages of 300 to 600; not explained | 12.4, 9.9, 8.9 | 17.5, 14.2, 9.8 |
 | A store slows to 1 Mbit/s | 7.6, 8.5 | 7.9, 8.2; with the margins of a shared link 8.6, 8.5 |
+
+## The rules for one slow origin
+
+They must not undo the gains above. `bench/overload/one_machine.sh` ran with `JOB_COUNT=20 SITE_MB=60 LOOKUP_RATE=200 CHANGE_RATE=50`, on its links of 50 Mbit/s,
+under load averages of several hundred. Each figure is one run, at the median site; the seconds are those of the last site.
+
+| Declared | Rules | Fetch: s, sent, peak connections | Restore |
+|---|---|---|---|
+| 50 Mbit/s | Without | 14.9, 1.12, 898 | 12.4, 0.91, 671 |
+| | With | 14.9, 1.12, 862 | 13.5, 0.95, 662 |
+| 500 Mbit/s | Without | 15.6, 1.38, 1,069; 16.3, 1.40, 1,083 | 12.5, 1.12, 997; 11.9, 1.04, 996 |
+| | With | 15.4, 1.37, 1,040; 15.8, 1.41, 1,073 | 12.6, 1.06, 1,002; 11.9, 1.07, 992 |
 
 ## What remains
 

@@ -107,9 +107,11 @@ type DownloadStatus struct {
 	// How often the queue has advanced for this download while it waited. Much smaller ones that pass it do not count.
 	AdvanceCount uint32 `protobuf:"varint,6,opt,name=advance_count,json=advanceCount,proto3" json:"advance_count,omitempty"`
 	// This download compares its origin with the declared link, to find out whether that is idle or slower than declared.
-	ProbesLink    bool `protobuf:"varint,7,opt,name=probes_link,json=probesLink,proto3" json:"probes_link,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ProbesLink bool `protobuf:"varint,7,opt,name=probes_link,json=probesLink,proto3" json:"probes_link,omitempty"`
+	// The part of download_count that has this download's source_site.
+	SourceDownloadCount uint32 `protobuf:"varint,8,opt,name=source_download_count,json=sourceDownloadCount,proto3" json:"source_download_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *DownloadStatus) Reset() {
@@ -191,6 +193,13 @@ func (x *DownloadStatus) GetProbesLink() bool {
 	return false
 }
 
+func (x *DownloadStatus) GetSourceDownloadCount() uint32 {
+	if x != nil {
+		return x.SourceDownloadCount
+	}
+	return 0
+}
+
 var File_fedstore_v1_downloads_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_downloads_proto_rawDesc = "" +
@@ -202,7 +211,7 @@ const file_fedstore_v1_downloads_proto_rawDesc = "" +
 	"sourceSite\x12#\n" +
 	"\rreceived_size\x18\x03 \x01(\x04R\freceivedSize\x12\x1d\n" +
 	"\n" +
-	"is_running\x18\x04 \x01(\bR\tisRunning\"\x9f\x02\n" +
+	"is_running\x18\x04 \x01(\bR\tisRunning\"\xd3\x02\n" +
 	"\x0eDownloadStatus\x12\x1f\n" +
 	"\vis_admitted\x18\x01 \x01(\bR\n" +
 	"isAdmitted\x12%\n" +
@@ -212,7 +221,8 @@ const file_fedstore_v1_downloads_proto_rawDesc = "" +
 	"\frate_divisor\x18\x05 \x01(\rR\vrateDivisor\x12#\n" +
 	"\radvance_count\x18\x06 \x01(\rR\fadvanceCount\x12\x1f\n" +
 	"\vprobes_link\x18\a \x01(\bR\n" +
-	"probesLink2Z\n" +
+	"probesLink\x122\n" +
+	"\x15source_download_count\x18\b \x01(\rR\x13sourceDownloadCount2Z\n" +
 	"\tDownloads\x12M\n" +
 	"\rAdmitDownload\x12\x1b.fedstore.v1.DownloadReport\x1a\x1b.fedstore.v1.DownloadStatus(\x010\x01B/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 

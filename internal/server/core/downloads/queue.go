@@ -25,10 +25,17 @@ const (
 	minProgressSize = 2 << 10
 	// A download below slowShare of the mean rate is limited by its source or its disk, and takes nothing of the window.
 	slowShare = 0.25
-	// While a third of the declared link is idle, the admitted downloads may all be that slow. Another one is then admitted
-	// after probeDelay times the square of their number, since the link may instead be slower than declared, and at least
-	// after minProbeDelay, in which the previous one reports its rate.
+	// While the declared link is idle, that is below maxIdleShare of its rate, the admitted downloads may all be that slow. Another
+	// one is then admitted after probeDelay times the square of their number, since the link may instead be slower than declared,
+	// and at least after minProbeDelay, in which the previous one reports its rate.
+	maxIdleShare              = 2.0 / 3
 	probeDelay, minProbeDelay = 10 * time.Millisecond, time.Second
+	// On such a link, the downloads from one site may all be limited by that site. For a download from another site they
+	// take at most maxSourceShare of the window, and the first one from a site needs no slot.
+	maxSourceShare = 1.0 / 3
+	// A site is dominant if it is the origin of minDominantCount active downloads, and of more than maxSourceShare of all. It is
+	// then a likelier cause of an idle link than a wrong declaration.
+	minDominantCount = 4
 	// Each admitted download of the same owner, on the same machine, or from the same site, defers a waiting one by this
 	// much in the order of arrival. A machine may have only a fraction of the site's link.
 	ownerDelay, hostDelay, sourceDelay = time.Minute, time.Minute, 5 * time.Second
@@ -36,7 +43,7 @@ const (
 	// rate, but at least the declared one divided by maxRateReduction. A short one ends before its sessions have found the rate.
 	measurementDuration            = 2 * time.Second
 	rateHeadroom, maxRateReduction = 1.5, 20
-	// linkProbeDuration is how long one download has DownloadStatus.ProbesLink. It may have no durable copy to probe with.
+	// linkProbeDuration is how long one download is the prober. It may have no durable copy to probe with.
 	linkProbeDuration = 10 * time.Second
 	// rateLifetime is the time constant of a rateMeter.
 	rateLifetime = time.Second
@@ -89,10 +96,12 @@ type queue struct {
 	downloads                 []*download
 	received                  rateMeter
 	admissionTime, reviewTime time.Time
-	// activeCount is that of the last review. waitingTime is since when each review has left a download waiting, or zero.
-	activeCount int
+	// activeCount and sourceCounts, its parts by source site, are those of the last review.
+	activeCount  int
+	sourceCounts map[string]uint32
+	// waitingTime is since when each review has left a download waiting, or zero.
 	waitingTime time.Time
-	// prober is the active download that has DownloadStatus.ProbesLink, or nil.
+	// prober is the active download that has DownloadStatus.ProbesLink whatever its source site, or nil.
 	prober *download
 }
 
@@ -130,16 +139,30 @@ func (q *queue) getStatus(current *download) *pb.DownloadStatus {
 	defer q.mutex.Unlock()
 	rate, divisor := q.received.getRate(time.Now()), float64(q.activeCount)
 	hasWaiting := !q.waitingTime.IsZero()
-	if hasWaiting && time.Since(q.waitingTime) >= measurementDuration {
+	var dominantCount float64
+	for site, count := range q.sourceCounts {
+		if q.isDominant(site) {
+			dominantCount += float64(count)
+		}
+	}
+	if dominantCount > 0 && !q.isDominant(current.sourceSite) && rate < maxIdleShare*q.getLinkRate() {
+		divisor = max(divisor-dominantCount, 1)
+	} else if hasWaiting && time.Since(q.waitingTime) >= measurementDuration {
 		divisor *= min(max(q.getLinkRate()/(rateHeadroom*rate), 1), maxRateReduction)
 	}
 	return &pb.DownloadStatus{
 		IsAdmitted: current.isAdmitted(), DownloadCount: uint32(q.activeCount), BytesPerSecond: uint64(rate),
-		HasWaitingDownloads: hasWaiting, RateDivisor: uint32(divisor), AdvanceCount: current.advanceCount, ProbesLink: current == q.prober,
+		HasWaitingDownloads: hasWaiting, RateDivisor: uint32(divisor), AdvanceCount: current.advanceCount,
+		ProbesLink: current == q.prober || q.isDominant(current.sourceSite), SourceDownloadCount: q.sourceCounts[current.sourceSite],
 	}
 }
 
-// applyReport requires q.mutex, as do the methods below.
+// isDominant requires q.mutex, as do the methods below.
+func (q *queue) isDominant(site string) bool {
+	count := float64(q.sourceCounts[site])
+	return site != "" && count >= minDominantCount && count > maxSourceShare*float64(q.activeCount)
+}
+
 func (q *queue) applyReport(current *download, report *pb.DownloadReport) {
 	now := time.Now()
 	current.size, current.reportTime = float64(report.Size), now
@@ -181,7 +204,10 @@ func (q *queue) reviewDownloads() {
 			current.signalChange()
 		}
 	}
-	q.activeCount, q.reviewTime = len(active), now
+	q.activeCount, q.sourceCounts, q.reviewTime = len(active), map[string]uint32{}, now
+	for _, current := range active {
+		q.sourceCounts[current.sourceSite]++
+	}
 	if len(waiting) == 0 {
 		q.waitingTime = time.Time{}
 	} else if q.waitingTime.IsZero() {
@@ -210,25 +236,36 @@ func (q *queue) selectDownload(now time.Time, active, waiting []*download) int {
 	rate, linkRate := q.received.getRate(now), q.getLinkRate()
 	var weight float64
 	var sizes []float64
+	sourceWeights, isRateMeasured := map[string]float64{}, false
 	ownerCounts, hostCounts, sourceCounts := map[string]time.Duration{}, map[string]time.Duration{}, map[string]time.Duration{}
 	for _, current := range active {
 		ownerCounts[current.owner]++
 		hostCounts[current.host]++
 		sourceCounts[current.sourceSite]++
+		isRateMeasured = isRateMeasured || now.Sub(current.admissionTime) >= measurementDuration
 		if now.Sub(current.admissionTime) < stallTimeout || current.received.getRate(now) >= slowShare*rate/float64(len(active)) {
 			weight, sizes = weight+min(current.size, maxWeight), append(sizes, current.size)
+			sourceWeights[current.sourceSite] += min(current.size, maxWeight)
 		}
 	}
 	slices.Sort(sizes)
 	window := max(min(linkRate*windowDuration.Seconds(), maxDeclaredWindow), rate*windowDuration.Seconds())
-	isProbeDue := rate < linkRate*2/3 && now.Sub(q.admissionTime) >= max(probeDelay*time.Duration(len(active)*len(active)), minProbeDelay)
+	isLinkIdle := rate < maxIdleShare*linkRate
+	isProbeDue := isLinkIdle && now.Sub(q.admissionTime) >= max(probeDelay*time.Duration(len(active)*len(active)), minProbeDelay)
 	hasFreeSlot := weight < window || len(sizes) < minSlotCount || isProbeDue
+	maxSourceWeight, cappedWeight := maxSourceShare*window, 0.0
+	for _, sourceWeight := range sourceWeights {
+		cappedWeight += min(sourceWeight, maxSourceWeight)
+	}
+	hasSourceSlot := func(site string) bool {
+		return isLinkIdle && isRateMeasured && (sourceCounts[site] == 0 || cappedWeight+max(sourceWeights[site]-maxSourceWeight, 0) < window)
+	}
 
 	selectedIndex, selectedTime := -1, time.Time{}
 	for index, current := range waiting {
 		delay := ownerCounts[current.owner]*ownerDelay + hostCounts[current.host]*hostDelay + sourceCounts[current.sourceSite]*sourceDelay
 		dueTime := current.arrivalTime.Add(delay)
-		hasSlot := hasFreeSlot || sizes[minSlotCount-1] > sizeClassFactor*current.size
+		hasSlot := hasFreeSlot || sizes[minSlotCount-1] > sizeClassFactor*current.size || hasSourceSlot(current.sourceSite)
 		if hasSlot && (selectedIndex < 0 || dueTime.Before(selectedTime)) {
 			selectedIndex, selectedTime = index, dueTime
 		}

@@ -221,3 +221,51 @@ func TestMachinesWithTheFewestDownloadsComeFirst(t *testing.T) {
 		require.Len(t, admittedHosts, hostCount)
 	})
 }
+
+func TestSlowSourcesLeaveAnIdleLinkToOtherSources(t *testing.T) {
+	for name, test := range map[string]struct {
+		slowSourceCount    int
+		totalRate          float64
+		minCount, maxCount int
+	}{
+		"one slow source":   {1, linkRate / 50, slotCount / 2, slotCount},
+		"five slow sources": {5, linkRate / 50, 1, 2},
+		"full link":         {1, linkRate, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, linkRate, func(t *testing.T, f fixture) {
+				for index := range 100 {
+					f.addDownload("alice", "", &pb.DownloadReport{Size: 1e9, SourceSite: fmt.Sprint(index % test.slowSourceCount)})
+				}
+				f.runReports(10*time.Second, test.totalRate)
+				f.reviewDownloads()
+				slowCount := f.countAdmitted()
+				var fast []*download
+				for range 100 {
+					fast = append(fast, f.addDownload("alice", "", &pb.DownloadReport{Size: 1e9, SourceSite: "fast"}))
+				}
+				fastCount := f.countAdmitted() - slowCount
+				require.GreaterOrEqual(t, fastCount, test.minCount)
+				require.LessOrEqual(t, fastCount, test.maxCount)
+				require.Equal(t, fastCount > 0, fast[0].isAdmitted())
+				require.EqualValues(t, fastCount, f.getStatus(fast[0]).SourceDownloadCount)
+			})
+		})
+	}
+}
+
+func TestDominantOriginExplainsAnIdleLink(t *testing.T) {
+	runFixture(t, linkRate, func(t *testing.T, f fixture) {
+		for range 100 {
+			f.addDownload("alice", "", &pb.DownloadReport{Size: 1e9, SourceSite: "slow"})
+		}
+		f.runReports(10*time.Second, linkRate/50)
+		for _, current := range f.downloads[:slotCount] {
+			require.True(t, f.getStatus(current).ProbesLink)
+		}
+		other := f.addDownload("bob", "", &pb.DownloadReport{Size: 1e9, SourceSite: "fast"})
+		require.EqualValues(t, 1, f.getStatus(other).RateDivisor)
+		f.runReports(10*time.Second, linkRate)
+		require.Greater(t, int(f.getStatus(other).RateDivisor), slotCount)
+	})
+}
