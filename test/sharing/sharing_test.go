@@ -170,10 +170,38 @@ func TestExpiryDisablingAndTransferEndAccess(t *testing.T) {
 	s.requireContent("kept", reader, "data:kept.csv")
 }
 
+// fetchThroughOwnCores returns the time before a fetch that only the cores of the reader and of the agent have authorized.
+// A client fails over from a slow core, and the record is then in the log of another site.
+func (s *study) fetchThroughOwnCores() (start string) {
+	type record struct{ Action, Site string }
+	expected := []record{{"fetch", reader}, {"read-origin", owner}}
+	simtest.WaitUntil(s.t, func() error {
+		start = time.Now().Format(time.RFC3339Nano)
+		s.RunAsUser(s.t, reader, "fetch", "study:data/kept.csv", s.t.TempDir(), "--source", "origin")
+		records := simtest.DecodeLines[record](s.t, s.RunAsUser(s.t, owner, "audit", "study", "--since", start, "--json"))
+		for _, read := range expected {
+			require.True(s.t, slices.ContainsFunc(records, func(r record) bool { return r.Action == read.Action }), "%v lacks %s", records, read.Action)
+		}
+		if slices.ContainsFunc(records, func(r record) bool { return !slices.Contains(expected, r) }) {
+			return fmt.Errorf("the records are %v, expected %v", records, expected)
+		}
+		return nil
+	})
+	return start
+}
+
+func TestFetchThatFailsOverIsAuditedAtTheOtherSite(t *testing.T) {
+	s := startStudy(t)
+	require.NoError(t, s.KillTarget(t.Context(), reader+"-core"))
+	s.RunAsUser(t, reader, "fetch", "study:data/kept.csv", t.TempDir(), "--source", "origin")
+	result, _ := s.RunCommand(t.Context(), s.GetUserProfile(owner), "audit", "study", "--json")
+	type record struct{ User, Action string }
+	require.Contains(t, simtest.DecodeLines[record](t, result), record{sim.GetUser(reader), "fetch"})
+}
+
 func TestAuditSurvivesRestartAndNamesUnreachableSites(t *testing.T) {
 	s := startStudy(t)
-	start := time.Now().Format(time.RFC3339Nano)
-	s.RunAsUser(t, reader, "fetch", "study:data/kept.csv", t.TempDir(), "--source", "origin")
+	start := s.fetchThroughOwnCores()
 	s.requireExit(3, reader, "audit", "study")
 	s.RunAsUser(t, owner, "revoke", "study", sim.GetUser(reader))
 	s.requireExit(3, reader, "cat", "study:data/kept.csv")
