@@ -423,7 +423,11 @@ func (s session) removeDisk(ctx context.Context, diskID uint64, configPath strin
 	}
 	path, err := s.findRemovedDiskPath(ctx, diskID)
 	if path != "" {
-		err = waitForSecretErasure(ctx, diskID, path)
+		timeout := resealingDelay
+		if configPath != "" {
+			timeout = max(timeout, s.Timeout) // The stopped nodes are resealed, so a remaining share is that of a running one.
+		}
+		err = waitForSecretErasure(ctx, diskID, path, timeout)
 	} else if err == nil && !emptied.isFound && initial.isStoreOnline && !initial.hasFailed {
 		err = timing.Sleep(ctx, resealingDelay) // Only the nodes of the disk's machine can erase their shares.
 	}

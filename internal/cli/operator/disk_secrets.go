@@ -37,14 +37,15 @@ func (s session) findRemovedDiskPath(ctx context.Context, diskID uint64) (string
 	return "", nil
 }
 
-// waitForSecretErasure returns nil once the removed disk at path has no writable share and no whole credentials.
+// waitForSecretErasure returns nil once the removed disk at path has no writable share and no whole credentials,
+// and an error if it still has either after timeout.
 //
 // It erases nothing: a node may need its share until it has replaced its sealing key, and it then erases the share itself.
-func waitForSecretErasure(ctx context.Context, diskID uint64, path string) error {
+func waitForSecretErasure(ctx context.Context, diskID uint64, path string, timeout time.Duration) error {
 	disk := diskguard.Directory{Path: path, IsOptional: true}
 	markErr := disk.RunCall(func() error { return disklabel.SetRemoved(path, true) })
 	var secrets statedir.DiskSecrets
-	for deadline := time.Now().Add(resealingDelay); ; {
+	for deadline := time.Now().Add(timeout); ; {
 		// A hung disk shows no secret, and the nodes replace their keys without it.
 		secrets, _ = diskguard.CallIn(disk, func() (statedir.DiskSecrets, error) { return statedir.ListDiskSecrets(path), nil })
 		if len(secrets.ShareDirectories)+len(secrets.ClearCredentialPaths) == 0 || time.Now().After(deadline) {

@@ -4,13 +4,16 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/disklabel"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/dev/transporttest"
+	"github.com/fedstore/fedstore/internal/network/config"
 )
 
 // createRemovedDisk returns the path of disk 1, which no node updates.
@@ -34,6 +37,23 @@ func TestRemovedDiskKeepsNoShare(t *testing.T) {
 
 	require.NoError(t, statedir.EraseAllShares(filepath.Join(path, "gateway"))) // The node has replaced its key.
 	require.NoError(t, admin.removeDisk(t.Context(), 1, "", false))
+}
+
+func TestRemovalWithAConfigurationWaitsForASlowNode(t *testing.T) {
+	t.Parallel()
+	admin, path := createRemovedDisk(t)
+	sharePath := filepath.Join(path, "gateway/state/.share-key")
+	require.NoError(t, os.MkdirAll(filepath.Dir(sharePath), 0o700))
+	require.NoError(t, os.WriteFile(sharePath, []byte("share"), 0o600))
+	store := &config.Node{
+		Role: principal.RoleStore, Site: storeSite, Name: "store", ListenAddress: "127.0.0.1:1", AdvertiseAddress: "127.0.0.1:1",
+		Disks: []string{t.TempDir()}, StateDirectories: []string{t.TempDir()},
+	}
+	configPath := filepath.Join(t.TempDir(), "store.toml")
+	require.NoError(t, store.Save(configPath))
+	defer time.AfterFunc(resealingDelay+3*time.Second, func() { _ = os.Remove(sharePath) }).Stop()
+	require.NoError(t, admin.removeDisk(t.Context(), 1, configPath, false))
+	require.NoFileExists(t, sharePath)
 }
 
 func TestRemovedDiskWithAWholeKeyMustBeErased(t *testing.T) {
