@@ -139,7 +139,7 @@ func (f fragmentFile) computeCellHash() string {
 		if !hasIntactTrailer(data, bodySize) {
 			return ""
 		}
-	} else if paddedSize, paritySize := getTrailerLayout(bodySize); len(data) > paddedSize+paritySize {
+	} else if !hasPartialTrailer(data, bodySize) {
 		return ""
 	}
 	return computeHash(data[f.headerSize:bodySize])
@@ -157,4 +157,18 @@ func hasIntactTrailer(data []byte, bodySize int) bool {
 		subtle.XORBytes(parity, parity, chunk)
 	}
 	return len(data) == paddedSize+paritySize && bytes.Count(parity, []byte{0}) == len(parity)
+}
+
+// hasPartialTrailer reports whether what follows the cells of a file of format 1 is a prefix of the trailer of its upgrade.
+// That trailer covers the header of formatWithTrailer.
+func hasPartialTrailer(data []byte, bodySize int) bool {
+	paddedSize, paritySize := getTrailerLayout(bodySize)
+	upgraded := make([]byte, paddedSize+paritySize)
+	copy(upgraded, data[:bodySize])
+	binary.LittleEndian.PutUint32(upgraded[formatOffset:], formatWithTrailer)
+	binary.LittleEndian.PutUint32(upgraded[prefixChecksumOffset:], crc32.Checksum(upgraded[:prefixChecksumOffset], castagnoliTable))
+	for offset, value := range upgraded[:bodySize] {
+		upgraded[paddedSize+(offset+paritySize-paddedSize%paritySize)%paritySize] ^= value
+	}
+	return bytes.HasPrefix(upgraded[bodySize:], data[bodySize:])
 }
