@@ -6,6 +6,8 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
+	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -119,7 +121,8 @@ func (c *Client) ReadAudit(ctx context.Context, name string, since time.Time, vi
 }
 
 // ReadPathAudit is ReadAudit for the records that concern a file or subtree. They name everyone who was
-// authorized to read it, and have only the paths at, above or beneath it.
+// authorized to read it, and have only the paths at, above or beneath it. It fails with ErrUnknownAuditPath for a path
+// that nothing is known of.
 func (c *Client) ReadPathAudit(
 	ctx context.Context, target Target, since time.Time, visit func(AuditRecord) error,
 ) (unreachableSites []string, err error) {
@@ -131,7 +134,7 @@ func (c *Client) ReadPathAudit(
 	if err != nil {
 		return nil, err
 	}
-	name, hasVisited := target.Name, false
+	name, hasVisited, hasPathRecord := target.Name, false, false
 	var lossErr error
 	open := func(ctx context.Context) (pb.Catalog_ReadAuditClient, error) {
 		if hasVisited {
@@ -159,11 +162,41 @@ func (c *Client) ReadPathAudit(
 			for _, path := range record.GetPaths() {
 				converted.Paths = append(converted.Paths, string(path))
 			}
+			// A read of a parent may have included a file that is gone.
+			isRead := converted.Action == "fetch" || strings.HasPrefix(converted.Action, "read-")
+			hasPathRecord = hasPathRecord || isRead || converted.OmittedPathCount > 0 || slices.ContainsFunc(converted.Paths, func(path string) bool {
+				return strings.Contains("/"+path+"/", "/"+target.Path+"/")
+			})
 			if err := visit(converted); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
-	return unreachableSites, cmp.Or(err, lossErr)
+	if err = cmp.Or(err, lossErr); err == nil && target.Path != "" && !hasPathRecord && len(unreachableSites) == 0 {
+		err = c.checkAuditPath(ctx, target)
+	}
+	return unreachableSites, err
+}
+
+// ErrUnknownAuditPath is the cause when no record names a path, and that is probably mistyped.
+var ErrUnknownAuditPath = errors.New("no file and no record of the period has this path")
+
+// checkAuditPath accepts any path in a collection of a project, since its managers may ask about what was never shared.
+func (c *Client) checkAuditPath(ctx context.Context, target Target) error {
+	info, err := c.getName(ctx, target.Name)
+	if err != nil {
+		return err
+	}
+	if collection, _, _ := strings.Cut(target.Path, "/"); info.Project == nil {
+		for _, err = range c.List(ctx, target, ListOptions{Recursive: true, Versions: true, Linearizable: true}) {
+			break
+		}
+		if errcode.Get(err) != errcode.NotFound {
+			return err
+		}
+	} else if slices.ContainsFunc(info.Collections, func(other *pb.Collection) bool { return other.Name == collection }) {
+		return nil
+	}
+	return errcode.New(errcode.NotFound, "%q: %w; give the whole path, as 'fedstore find %s:' prints it", target.Path, ErrUnknownAuditPath, target.Name)
 }

@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
+	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -56,4 +58,36 @@ func (c *Client) isAgentOffline(ctx context.Context, siteName, agentName string)
 		}
 	}
 	return len(site.GetGatewayAddresses()) > 0
+}
+
+// agentProbeTimeout bounds AddAgentOutages.
+const agentProbeTimeout = 2 * time.Second
+
+// AddAgentOutages extends the Message of each active job whose agent is offline. An overdue job says so already.
+func (c *Client) AddAgentOutages(ctx context.Context, jobs []Job) {
+	ctx, cancel := context.WithTimeout(ctx, agentProbeTimeout)
+	defer cancel()
+	jobsByAgent := map[string][]*Job{}
+	for i, job := range jobs {
+		if slices.Contains([]string{"running", "scheduled", "failing"}, job.State) {
+			for agent := range strings.SplitSeq(job.Agent, ",") {
+				jobsByAgent[strings.TrimSpace(agent)] = append(jobsByAgent[strings.TrimSpace(agent)], &jobs[i])
+			}
+		}
+	}
+	var mutex sync.Mutex
+	var probes sync.WaitGroup
+	for agent, jobs := range jobsByAgent {
+		probes.Go(func() {
+			if name, site, _ := strings.Cut(agent, "@"); !c.isAgentOffline(ctx, site, name) {
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, job := range jobs {
+				job.Message = strings.TrimPrefix(job.Message+"; agent "+agent+" is offline, and saves nothing until it returns", "; ")
+			}
+		})
+	}
+	probes.Wait()
 }

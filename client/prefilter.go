@@ -5,7 +5,10 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
@@ -40,13 +43,17 @@ func (f Prefilter) toMessage() *pb.ListPrefilter {
 	return message
 }
 
-// FindLiteralText returns a text that every match of a glob pattern contains, for Prefilter.PathText.
+// FindLiteralText returns a text that every match of a glob pattern contains, in any Unicode normalization, for
+// Prefilter.PathText.
 func FindLiteralText(pattern string) string {
 	const groupCharacters = `[]{}\`
 	if start := strings.IndexAny(pattern, groupCharacters); start >= 0 {
 		pattern = pattern[:start] + "*" + pattern[strings.LastIndexAny(pattern, groupCharacters)+1:]
 	}
 	// A slash beside ** may match nothing.
-	texts := strings.FieldsFunc(pattern, func(character rune) bool { return strings.ContainsRune("*?/\ufffd", character) })
+	texts := strings.FieldsFunc(norm.NFC.String(pattern), func(character rune) bool {
+		hasOtherSpelling := unicode.IsMark(character) || !norm.NFD.IsNormalString(string(character))
+		return hasOtherSpelling || strings.ContainsRune("*?/\ufffd", character)
+	})
 	return slices.MaxFunc(append(texts, ""), func(a, b string) int { return len(a) - len(b) })
 }

@@ -40,12 +40,12 @@ type TreeOptions struct {
 
 // HasCopy reports whether the entry has a durable copy, even one that is released, unverified, unstable or offline.
 func (e Entry) HasCopy() bool {
-	return e.Durable || e.isCopyKept || e.CopyOffline || !e.DeleteAfter.IsZero()
+	return e.Durable || e.isCopyKept || e.CopyOffline || !e.DeleteAfter.IsZero() && !e.CopyLost
 }
 
 // IsUnreadable reports whether the entry is withdrawn, or neither its origin nor a copy has its content.
 func (e Entry) IsUnreadable() bool {
-	return e.Withdrawn || e.Missing || e.isCopyDeleted || e.Type != TypeDirectory && e.Superseded && !e.HasCopy()
+	return e.Withdrawn || e.Missing || e.isCopyDeleted || e.Type != TypeDirectory && (e.Superseded || e.ArchiveOnly) && !e.HasCopy()
 }
 
 func hashEntry(listing hash.Hash, entry Entry) {

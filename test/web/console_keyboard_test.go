@@ -119,6 +119,13 @@ func TestConsoleByKeyboardOnAPhone(t *testing.T) {
 
 			user.typeInto("input[value='run+1']", " \r")
 			user.checkPage("selection", "#selection", "run 1")
+			user.typeInto("#create input[name=project]", "study\r")
+			user.checkPage("refused-name", "#error", "exists already")
+			_, err = user.evaluateScript("String(setTimeout(() => history.back()))")
+			require.NoError(t, err)
+			user.waitForText("#selection", "run 1")
+			_, err = user.evaluateScript("document.querySelector('#create input[name=project]').value = ''")
+			require.NoError(t, err)
 			user.typeInto("#create input[name=project]", project+"\r")
 			user.typeInto("#grant input[name=user]", sim.GetUser(readerSite)+"\r")
 			user.checkPage("sharing", "#grants", sim.GetUser(readerSite))
@@ -152,6 +159,12 @@ func TestConsoleByKeyboardOnAPhone(t *testing.T) {
 				require.NoError(t, user.openURL(baseURL+page.target))
 				user.checkPage(page.name, page.selector, "")
 			}
+			require.NoError(t, user.openURL(baseURL+"/jobs"))
+			user.waitForText("#jobs tbody", "last success 2")
+			require.NoError(t, user.openURL(baseURL+"/browse/data?path=many&sort=size"))
+			user.typeInto("a[rel=next]", "\r")
+			user.checkPage("sorted-page", "#entries tbody:not(:has(tr + tr))", "200")
+			require.NoError(t, user.openURL(baseURL+"/about/study?tag=v1"))
 			link, _ := requestLink(t, federation, federation.GetAdminProfile(ownerSite))
 			user.typeInto("#archive", "\r")
 			var archive []byte
@@ -166,6 +179,16 @@ func TestConsoleByKeyboardOnAPhone(t *testing.T) {
 
 			require.NoError(t, user.openURL(link.URL))
 			user.checkPage("sites", "#risk", "at risk")
+
+			// After a restart, the user signs in again and returns to the page.
+			require.NoError(t, federation.KillTarget(t.Context(), ownerSite+"-gateway"))
+			require.NoError(t, federation.StartTarget(t.Context(), ownerSite+"-gateway"))
+			requestLink(t, federation, federation.GetUserProfile(ownerSite)) // It waits for the gateway.
+			federation.RunAsUser(t, readerSite, "cat", "study:data/"+longName, "--source", "origin")
+			require.NoError(t, user.openURL(baseURL+"/about/study?tag=v1"))
+			user.typeInto("#provider", "\r")
+			user.typeInto("#username", "account\r")
+			user.waitForText("#citation", "Soil cores")
 		})
 	}
 }

@@ -110,6 +110,7 @@ func (c commands) addJobCommands(root *cobra.Command) {
 		c.newCommand("list", "List your jobs, with their progress and failures", cobra.NoArgs,
 			func(ctx context.Context, user *client.Client, _ []string) error {
 				jobs, err := user.ListJobs(ctx)
+				user.AddAgentOutages(ctx, jobs)
 				for i := 0; i < len(jobs) && err == nil; i++ {
 					err = c.printJob(user, jobs[i])
 				}

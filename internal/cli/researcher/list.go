@@ -12,6 +12,7 @@ import (
 
 	"github.com/bmatcuk/doublestar/v4"
 	"github.com/spf13/cobra"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -283,14 +284,21 @@ func (f *filter) matchesEntry(entry client.Entry) bool {
 		if !strings.Contains(f.namePattern, "/") {
 			subject = path.Base(subject)
 		}
-		if subject != f.namePattern &&
-			!doublestar.MatchUnvalidated(mapInvalidBytes(f.namePattern), mapInvalidBytes(subject)) {
-			return false
+		if !matchesPattern(f.namePattern, subject) {
+			// macOS decomposes the accented letters that a keyboard composes.
+			composedPattern, composed := norm.NFC.String(f.namePattern), norm.NFC.String(subject)
+			if composedPattern == f.namePattern && composed == subject || !matchesPattern(composedPattern, composed) {
+				return false
+			}
 		}
 	}
 	newerThan := time.Time(f.newerThan.Time)
 	return entry.Size >= uint64(f.minSize) && (f.hash == "" || strings.EqualFold(f.hash, entry.Hash)) &&
 		(newerThan.IsZero() || entry.ModificationTime.After(newerThan))
+}
+
+func matchesPattern(pattern, subject string) bool {
+	return subject == pattern || doublestar.MatchUnvalidated(mapInvalidBytes(pattern), mapInvalidBytes(subject))
 }
 
 func (c commands) newFindCommand() *cobra.Command {

@@ -3,6 +3,7 @@ package console
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -45,6 +46,11 @@ func showDescription(ctx context.Context, e *exchange) (err error) {
 	view.Header = nameHeader{
 		Name: project.Name, Owner: project.Owner, Tab: "about", IsProject: true, IsOwner: project.Owner == e.viewer.GetUser(), IsHidden: !project.IsReadable,
 	}
+	if project.IsReadable && !view.Header.IsOwner {
+		if view.Header, err = e.loadHeader(ctx, "about"); err != nil {
+			return err
+		}
+	}
 	if tag := e.request.URL.Query().Get("tag"); tag != "" {
 		citation, err := project.GetCitation(tag)
 		if err != nil {
@@ -59,7 +65,11 @@ func showDescription(ctx context.Context, e *exchange) (err error) {
 		}
 	}
 	slices.Reverse(project.Tags)
-	return e.renderPage("about", cmp.Or(project.Title, project.Name), view)
+	// A description is prose without control characters, so it needs no escapeText.
+	data := e.newPage("", view)
+	data.Title = cmp.Or(project.Title, project.Name)
+	e.console.renderPage(e.response, http.StatusOK, "about", data)
+	return nil
 }
 
 func describeProject(ctx context.Context, e *exchange) (string, error) {

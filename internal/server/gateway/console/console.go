@@ -16,6 +16,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/server/gateway/web"
@@ -54,6 +56,8 @@ type Console struct {
 	links, sessions tokenTable
 	history         *history
 	counts          countLimiter
+	// updates joins the concurrent submissions of one form of updateItems.
+	updates singleflight.Group
 	// lifetime ends with Close.
 	lifetime context.Context
 	stop     context.CancelFunc
@@ -111,11 +115,12 @@ func New(options Options) *Console {
 		"GET /find/{name}":      findFiles,
 		"GET /download/{name}":  downloadFile,
 		"GET /archive/{name}":   downloadArchive,
-		"POST /select/{name}":   withReadTimeout(showSelection),
+		"GET /select/{name}":    withReadTimeout(showSelection),
+		"POST /select/{name}":   storeSelection,
 		"POST /create/{name}":   acceptForm(createProject),
 		"POST /add/{name}":      acceptForm(addToProject),
 		"POST /remove/{name}":   acceptForm(removeItems),
-		"POST /update/{name}":   acceptForm(updateItems),
+		"POST /update/{name}":   ignoreCancellation(acceptForm(updateItems)),
 		"POST /delete/{name}":   acceptForm(deleteName),
 		"POST /grant/{name}":    acceptForm(setGrant),
 		"POST /revoke/{name}":   acceptForm(revokeGrant),
@@ -156,6 +161,16 @@ func withReadTimeout(serve handler) handler {
 	}
 }
 
+// ignoreCancellation lets serve finish although the browser has left, as it does at the second click of a double click.
+func ignoreCancellation(serve handler) handler {
+	return func(ctx context.Context, e *exchange) error {
+		ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		defer cancel()
+		defer context.AfterFunc(e.console.lifetime, cancel)()
+		return serve(ctx, e)
+	}
+}
+
 func (c *Console) requireSession(serve handler) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
 		principal, isValid := c.sessions.findToken(getSessionToken(request))
@@ -186,7 +201,7 @@ func (e *exchange) showsOnlyStatus() bool {
 }
 
 func (e *exchange) newPage(title string, content any) page {
-	return page{Title: title, Viewer: e.viewer.Profile.Principal, Content: content}
+	return page{Title: escapeText(title), Viewer: e.viewer.Profile.Principal, Content: content}
 }
 
 // renderPage always returns nil, as the result of a handler.

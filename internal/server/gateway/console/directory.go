@@ -6,22 +6,17 @@ import (
 	"fmt"
 	"net/url"
 	"path"
-	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/errcode"
-	"github.com/fedstore/fedstore/internal/base/names"
 )
 
 const (
 	// pageEntryCount is the number of entries on one page.
 	pageEntryCount = 200
-	// maxSortedEntryCount bounds a directory that is sorted by size or time, since each of its pages reads all of it.
-	maxSortedEntryCount = 20_000
 	// maxTrailSize bounds the bytes with which a URL recalls the pages before it.
 	maxTrailSize = 1024
 )
@@ -41,10 +36,11 @@ type directoryView struct {
 	HasOutage bool
 	// ListingNanos precedes the listing.
 	ListingNanos int64
+	// DeletedURL shows or hides the deleted files. It is empty if the viewer cannot do that.
+	DeletedURL string
 
 	// version is that of a project, which the other pages must have too.
-	version   client.ProjectVersion
-	isManager bool
+	version client.ProjectVersion
 }
 
 // CanSelect reports whether the viewer may add the rows to a project, or remove them from this one.
@@ -53,12 +49,12 @@ func (v *directoryView) CanSelect() bool {
 		return v.Header.IsOwner && !v.IncludesDeleted
 	}
 	// The owner of a collection can always withdraw its files.
-	return len(v.Header.ownedCollections) > 0 || !v.Header.IsFrozen && (v.Header.IsOwner || v.isManager && v.Tag == "")
+	return len(v.Header.ownedCollections) > 0 || !v.Header.IsFrozen && (v.Header.IsOwner || v.Header.isManager && v.Tag == "")
 }
 
 // CanUpdate reports whether the viewer owns a collection of the project, and may pin its current files.
 func (v *directoryView) CanUpdate() bool {
-	return len(v.Header.ownedCollections) > 0 && !v.Header.IsFrozen && v.Tag == "" && (v.Header.IsOwner || v.isManager)
+	return len(v.Header.ownedCollections) > 0 && !v.Header.IsFrozen && v.Tag == "" && (v.Header.IsOwner || v.Header.isManager)
 }
 
 // FormatVersion returns "" for a collection.
@@ -121,20 +117,11 @@ func showDirectory(ctx context.Context, e *exchange) (err error) {
 	if view.Header, err = e.loadHeader(ctx, "browse"); err != nil {
 		return err
 	}
-	if view.Header.isUnpublished && view.Header.IsOwner && view.SnapshotID == 0 {
+	if view.Header.IsUnpublished && view.Header.IsOwner && view.SnapshotID == 0 {
 		view.IncludesDeleted = true // It has only durable copies.
 	}
 	if view.IncludesDeleted && view.Header.IsProject {
 		return errcode.New(errcode.Invalid, "project %q has no deleted files; its tags have earlier versions", view.Name)
-	}
-	if !view.Header.IsOwner && len(view.Header.managers) > 0 {
-		var groups []client.Group
-		if slices.ContainsFunc(view.Header.managers, names.IsGroup) {
-			if groups, err = e.viewer.ListGroups(ctx); err != nil {
-				return err
-			}
-		}
-		view.isManager = slices.ContainsFunc(view.Header.managers, func(grantee string) bool { return e.includesViewer(grantee, groups) })
 	}
 	if view.Order = query.Get("sort"); view.Order == "" {
 		err = view.readNamePage(ctx, e, query)
@@ -144,11 +131,29 @@ func showDirectory(ctx context.Context, e *exchange) (err error) {
 	if err != nil {
 		return err
 	}
+	if view.DeletedURL, err = view.findDeletedURL(ctx, e); err != nil {
+		return err
+	}
 	for i := range view.Rows {
 		view.Rows[i].IsSelectable = view.CanSelect()
 	}
 	details.Wait()
 	return e.renderPage("directory", view.String(), view)
+}
+
+// findDeletedURL returns v.DeletedURL, which leads from a deleted directory to its nearest current ancestor.
+func (v *directoryView) findDeletedURL(ctx context.Context, e *exchange) (string, error) {
+	if !v.IsCurrent() || !v.Header.ReadsSnapshots || v.Header.IsUnpublished {
+		return "", nil
+	}
+	linked := v.WithDeleted(!v.IncludesDeleted)
+	for v.IncludesDeleted && linked.Path != "" {
+		if err := linked.requireDirectory(ctx, e); errcode.Get(err) != errcode.NotFound {
+			return linked.GetURL("browse"), err
+		}
+		linked.Path = linked.Path[:max(strings.LastIndexByte(linked.Path, '/'), 0)]
+	}
+	return linked.GetURL("browse"), nil
 }
 
 // readRows returns the rows after options.StartAfter: limit of them, and the further versions of the last one.
@@ -175,7 +180,11 @@ func (v *directoryView) readNamePage(ctx context.Context, e *exchange, query url
 	options.StartAfter, options.Version = query.Get("after"), &v.version
 	options.IncludeLinkTexts()
 	if start := query.Get("start"); start != "" {
-		options.StartAfter = getPrecedingKey(strings.TrimPrefix(v.Path+"/", "/") + start)
+		key, err := v.findJumpKey(ctx, e, start)
+		if err != nil {
+			return err
+		}
+		options.StartAfter = getPrecedingKey(key)
 	}
 	if options.StartAfter != "" {
 		if err := v.requireDirectory(ctx, e); err != nil {
@@ -187,7 +196,7 @@ func (v *directoryView) readNamePage(ctx context.Context, e *exchange, query url
 		return err
 	}
 	v.Rows = rows
-	v.addTotals(ctx, e, options)
+	v.addTotals(ctx, e, options, detailTimeout)
 	// The core lists only forwards, so the trail has the starts of the earlier pages, latest first. "/" is the first page.
 	getURL := func(after string, trail []string) string {
 		parameters, size := []string{"after", strings.TrimPrefix(after, "/"), "version", v.FormatVersion()}, 0
@@ -215,39 +224,4 @@ func (v *directoryView) readNamePage(ctx context.Context, e *exchange, query url
 // getPrecedingKey returns a key just before key, which is not empty. Only names with bytes that UTF-8 lacks lie between.
 func getPrecedingKey(key string) string {
 	return key[:len(key)-1] + string([]byte{max(key[len(key)-1], 2) - 1, 0xff, 0xff})
-}
-
-func (v *directoryView) readSortedPage(ctx context.Context, e *exchange, query url.Values) error {
-	compareRows := map[string]func(a, b entryRow) int{
-		"size":     func(a, b entryRow) int { return cmp.Compare(b.Size, a.Size) },
-		"modified": func(a, b entryRow) int { return b.ModificationTime.Compare(a.ModificationTime) },
-	}[v.Order]
-	offset, err := strconv.Atoi(cmp.Or(query.Get("offset"), "0"))
-	if compareRows == nil || err != nil || offset < 0 || offset > maxSortedEntryCount {
-		return errcode.New(errcode.Invalid, "sort is %.40q and offset %.40q, expected size or modified, and a row's index", v.Order, query.Get("offset"))
-	}
-	options := v.newListOptions()
-	options.Version = &v.version
-	options.IncludeLinkTexts()
-	rows, hasMore, err := v.readRows(ctx, e, options, maxSortedEntryCount)
-	if err != nil {
-		return err
-	}
-	if hasMore {
-		return errcode.New(errcode.Invalid, "a directory with more than %d entries is sorted only by name", maxSortedEntryCount)
-	}
-	v.Rows = rows
-	v.addTotals(ctx, e, options)
-	slices.SortStableFunc(rows, compareRows)
-	getURL := func(offset int) string {
-		return v.GetURL("browse", "sort", v.Order, "offset", strconv.Itoa(offset), "version", v.FormatVersion())
-	}
-	if offset > 0 {
-		v.FirstURL, v.PreviousURL = v.GetURL("browse", "sort", v.Order), getURL(max(offset-pageEntryCount, 0))
-	}
-	if offset+pageEntryCount < len(rows) {
-		v.NextURL = getURL(offset + pageEntryCount)
-	}
-	v.Rows = rows[min(offset, len(rows)):min(offset+pageEntryCount, len(rows))]
-	return nil
 }

@@ -8,8 +8,12 @@ import (
 	"strings"
 
 	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/server/gateway/web"
 )
+
+// errOriginalChanged is the cause when a project's archive meets another version, although the project is unchanged.
+var errOriginalChanged = errors.New("an original differs from the project's version")
 
 func openFile(ctx context.Context, e *exchange, file location) (*client.File, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
@@ -66,7 +70,15 @@ func downloadArchive(ctx context.Context, e *exchange) error {
 	if err := e.verifyMajority(ctx, directory.Name); err != nil {
 		return err
 	}
-	return e.viewer.SendArchive(e.response, e.request, directory.Target, options)
+	err = e.viewer.SendArchive(e.response, e.request, directory.Target, options)
+	if errcode.Get(err) == errcode.VersionChanged && options.Version.ProjectID != 0 {
+		ctx, cancel := context.WithTimeout(ctx, readTimeout)
+		defer cancel()
+		if current, readErr := readProjectVersion(ctx, e, directory.WithPath("")); readErr == nil && current == options.Version {
+			return errcode.New(errcode.VersionChanged, "%w: %w", errOriginalChanged, err)
+		}
+	}
+	return err
 }
 
 // verifyMajority lets a long read of name fail within readTimeout at a site that is cut off. The read reports other failures.

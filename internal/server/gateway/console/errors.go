@@ -22,6 +22,16 @@ type errorView struct {
 	Links   []link
 }
 
+// adviceReplacer turns the flags that the refusals of forms advise into the controls of those forms.
+var adviceReplacer = strings.NewReplacer(
+	"pass --links keep", "choose “share only the link”", "--links keep", "“share only the link”", "--links content", "“share its target too”",
+	"also pass --role reader", "also choose the role reader", "pass --allow-frozen", "check “It is frozen”",
+	"with --with-snapshots", "with “Also snapshots and deleted files”", ", or pass --allow-unprotected", "",
+	" (--no-scan pins the index as it is)", "", "pin a saved version with --snapshot", "select a saved version under Snapshots",
+	"; --since a later time avoids it", "; fewer days avoid it",
+	"with 'fedstore group remove'", "under Groups",
+)
+
 func showUnknownPage(context.Context, *exchange) error {
 	return errcode.New(errcode.NotFound, "the console has no page with this address")
 }
@@ -29,7 +39,7 @@ func showUnknownPage(context.Context, *exchange) error {
 // explainError says what has happened in a researcher's terms, and how to go on.
 func (e *exchange) explainError(err error) errorView {
 	request := e.request
-	view, retry := errorView{Message: err.Error()}, *request.URL
+	view, retry := errorView{Message: adviceReplacer.Replace(err.Error())}, *request.URL
 	isForm, query := request.Method == http.MethodPost, retry.Query()
 	switch code := errcode.Get(err); {
 	case errors.Is(err, client.ErrOutdatedCommand):
@@ -43,6 +53,11 @@ func (e *exchange) explainError(err error) errorView {
 	case errors.Is(err, web.ErrOriginOffline):
 		view.Message = "The download needs files that have no saved copy.\n" + view.Message
 		view.Links = []link{{"Try again", retry.RequestURI()}}
+	case errors.Is(err, errStillCounting):
+		view.Links = []link{{"Try again", retry.RequestURI()}}
+	case errors.Is(err, errOriginalChanged):
+		view.Message = "An original has been edited since it was shared, and the shared version has no saved copy. After its owner's " +
+			"next scan the other files are offered, and after an update of the project all.\n" + view.Message
 	case code == errcode.VersionChanged && query.Has("version"):
 		query.Del("version")
 		retry.RawQuery = query.Encode()
@@ -55,7 +70,7 @@ func (e *exchange) explainError(err error) errorView {
 		view.Message, view.Details = "Part of the federation does not answer at the moment. Sites shows what is down.", view.Message
 		view.Links = []link{{"Try again", retry.RequestURI()}, {"Sites", PathPrefix + "/sites"}}
 	}
-	if view.Details != "" && e.viewer != nil && version.Decode(e.viewer.Profile.Trust.GetRegistry().GetFederationVersion()) < version.V4 {
+	if view.Details != "" && e.viewer != nil && !e.hasVersion4() {
 		view.Message += "\nThe federation also lacks groups, descriptions, guests and jobs until its upgrade to version 4 is complete."
 	}
 	if name := request.PathValue("name"); name != "" {
@@ -63,6 +78,10 @@ func (e *exchange) explainError(err error) errorView {
 	}
 	view.Links = append(view.Links, link{"Home", PathPrefix + "/"})
 	return view
+}
+
+func (e *exchange) hasVersion4() bool {
+	return version.Decode(e.viewer.Profile.Trust.GetRegistry().GetFederationVersion()) >= version.V4
 }
 
 // getReturnLink leads to the page that has the link or form of request.
@@ -93,9 +112,16 @@ func getReturnLink(request *http.Request, name string) link {
 const maxListedFailureCount = 20
 
 // failureList collects the paths for which a change fails.
-type failureList struct{ lines []string }
+type failureList struct {
+	lines []string
+	// count includes the failures beyond lines. absentCount is that of the paths that do not exist.
+	count, absentCount int
+}
 
 func (l *failureList) addFailure(failure client.FileFailure) {
+	if l.count++; errcode.Get(failure.Err) == errcode.NotFound {
+		l.absentCount++
+	}
 	if len(l.lines) < maxListedFailureCount {
 		l.lines = append(l.lines, escapeName(failure.Path)+": "+escapeText(failure.Err.Error()))
 	}

@@ -4,8 +4,11 @@ import (
 	"context"
 	"net/http"
 	"path"
+	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -24,19 +27,30 @@ type findView struct {
 	Failure    *errorView
 }
 
-// newNameMatcher matches base names, whatever their case. A text without wildcards matches any part of one.
+func foldName(name string) string { return norm.NFC.String(strings.ToLower(name)) }
+
+// newNameMatcher matches the base names that contain text or match it as a pattern, whatever their case and normalization.
 func newNameMatcher(text string) (func(entryPath string) bool, error) {
-	pattern := strings.ToLower(text)
-	if !strings.ContainsAny(pattern, "*?") {
-		return func(entryPath string) bool { return strings.Contains(strings.ToLower(path.Base(entryPath)), pattern) }, nil
-	}
-	if _, err := path.Match(pattern, ""); err != nil {
+	pattern := foldName(text)
+	if _, err := path.Match(pattern, ""); err != nil && strings.ContainsAny(pattern, "*?") {
 		return nil, errcode.New(errcode.Invalid, "pattern %.200q: %w", text, err)
 	}
 	return func(entryPath string) bool {
-		isMatch, _ := path.Match(pattern, strings.ToLower(path.Base(entryPath)))
-		return isMatch
+		name := foldName(path.Base(entryPath))
+		isMatch, _ := path.Match(pattern, name)
+		return isMatch || strings.Contains(name, pattern)
 	}, nil
+}
+
+// listNewParents returns the directories beneath root that contain entryPath but not previousPath, outermost first.
+// A recursive listing has no entries for them.
+func listNewParents(root, previousPath, entryPath string) (parents []client.Entry) {
+	for index := len(root) + 1; index < len(entryPath); index++ {
+		if parent := entryPath[:index]; entryPath[index] == '/' && parent != previousPath && !strings.HasPrefix(previousPath, entryPath[:index+1]) {
+			parents = append(parents, client.Entry{Path: parent, Type: client.TypeDirectory, HasEntries: true})
+		}
+	}
+	return parents
 }
 
 // findFiles sends the page's head at once and each match as it is found, since a search reads the whole subtree.
@@ -83,17 +97,20 @@ func findFiles(ctx context.Context, e *exchange) (err error) {
 			}
 			break
 		}
+		matches := append(listNewParents(view.Path, currentPath, entry.Path), entry)
 		if entry.Path != currentPath {
 			searchedPath, currentPath = currentPath, entry.Path
 		}
-		if !matchesPath(entry.Path) {
+		if matches = slices.DeleteFunc(matches, func(match client.Entry) bool { return !matchesPath(match.Path) }); len(matches) == 0 {
 			continue
 		}
 		if isPageFull = view.MatchCount >= pageEntryCount && entry.Path != matchedPath; isPageFull {
 			break
 		}
-		view.MatchCount, matchedPath = view.MatchCount+1, entry.Path
-		sendPart("entry-row", newEntryRow(view.location, entry))
+		view.MatchCount, matchedPath = view.MatchCount+uint64(len(matches)), entry.Path
+		for _, match := range matches {
+			sendPart("entry-row", newEntryRow(view.location, match))
+		}
 	}
 	if isPageFull {
 		view.NextURL = view.GetURL("find", "name", view.Text, "after", searchedPath, "version", formatProjectVersion(version))

@@ -20,6 +20,8 @@ const (
 	// A node has reportTimeout to answer, and the core, which may first wait for a majority, statusTimeout.
 	reportTimeout = 1500 * time.Millisecond
 	statusTimeout = 10 * time.Second
+	// refreshTimeout bounds the wait of a page for a status that is newer than the last sample.
+	refreshTimeout = 5 * time.Second
 )
 
 // sample is the state of the federation at one time.
@@ -31,6 +33,24 @@ type sample struct {
 	storage []*pb.StorageSite
 	// sites has the sites of which some node answered.
 	sites map[string]siteSample
+}
+
+// refreshStatus replaces the status and storage of s, which may precede an outage, if a core answers within
+// refreshTimeout. It returns the time of the status.
+func (s *sample) refreshStatus(ctx context.Context, administrator *web.Client) time.Time {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	startTime := time.Now()
+	status, err := administrator.Profile.Core.GetFederationStatus(ctx)
+	if err != nil {
+		return s.time
+	}
+	if s.status = status; status.Current {
+		if storage, err := pb.NewStorageMaintenanceClient(administrator.Profile.Core).GetStorageSites(ctx, &pb.Empty{}); err == nil {
+			s.storage = storage.Sites
+		}
+	}
+	return startTime
 }
 
 type siteSample struct {

@@ -68,6 +68,7 @@ func showJobs(ctx context.Context, e *exchange) (err error) {
 	if err != nil {
 		return err
 	}
+	e.viewer.AddAgentOutages(ctx, jobs)
 	classes := map[string]string{"succeeded": "good", "failing": "bad", "overdue": "bad", "failed": "bad", "fenced": "warning"}
 	failingCount := 0
 	for _, job := range slices.Backward(jobs) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -121,12 +122,39 @@ type nameHeader struct {
 	IsProject, IsGroup, IsFrozen, IsOwner bool
 	// IsHidden is set for a listed project on which the viewer has no grant.
 	IsHidden      bool
-	isUnpublished bool
+	IsUnpublished bool
+	// ReadsSnapshots and isManager only hide the links and forms that the core would refuse.
+	ReadsSnapshots, isManager bool
 	// The rest describes a project.
 	Version, ItemVersion uint64
 	HasSeveralOwners     bool
-	// managers are users and groups. ownedCollections are those of the viewer.
-	managers, ownedCollections []string
+	// ownedCollections are those of the viewer.
+	ownedCollections []string
+}
+
+// CanAudit reports whether the viewer may open Activity.
+func (h nameHeader) CanAudit() bool { return h.IsOwner || h.isManager && (h.IsProject || h.IsGroup) }
+
+// CanSave reports whether the viewer may start a job of the collection.
+func (h nameHeader) CanSave() bool {
+	return !h.IsProject && !h.IsUnpublished && (h.IsOwner || h.isManager)
+}
+
+// addGrants sets what the viewer, who is not the owner, may do because of grants.
+func (h *nameHeader) addGrants(ctx context.Context, e *exchange, grants []client.Grant) (err error) {
+	grants = slices.DeleteFunc(slices.Clone(grants), func(grant client.Grant) bool {
+		return grant.Role != client.RoleManager && !grant.WithSnapshots || !grant.Expiry.IsZero() && grant.Expiry.Before(time.Now())
+	})
+	var groups []client.Group
+	if slices.ContainsFunc(grants, func(grant client.Grant) bool { return names.IsGroup(grant.User) }) {
+		groups, err = e.viewer.ListGroups(ctx)
+	}
+	for _, grant := range grants {
+		if e.includesViewer(grant.User, groups) {
+			h.ReadsSnapshots, h.isManager = !h.IsProject && !h.IsGroup, h.isManager || grant.Role == client.RoleManager
+		}
+	}
+	return err
 }
 
 // loadHeader reads the nearest replica, so the page's other reads must authorize it.
@@ -136,12 +164,13 @@ func (e *exchange) loadHeader(ctx context.Context, tab string) (nameHeader, erro
 		return header, err
 	}
 	info, err := pb.NewCatalogClient(e.viewer.Profile.Core).GetName(ctx, &pb.GetNameRequest{Name: header.Name})
+	var grants []client.Grant
 	if project := info.GetProject(); project != nil {
 		header.Owner, header.IsProject, header.IsFrozen, header.ItemVersion = project.Owner, true, project.Frozen, project.ItemVersion
 		header.Version = project.Version
 		for _, grant := range project.Grants {
 			if grant.Role == pb.GrantRole_GRANT_ROLE_MANAGER {
-				header.managers = append(header.managers, grant.User)
+				grants = append(grants, client.Grant{User: grant.User, Role: client.RoleManager})
 			}
 		}
 		for _, collection := range info.Collections {
@@ -151,8 +180,19 @@ func (e *exchange) loadHeader(ctx context.Context, tab string) (nameHeader, erro
 		}
 		header.HasSeveralOwners = len(header.ownedCollections) < len(info.Collections)
 	} else if collections := info.GetCollections(); len(collections) > 0 {
-		header.Owner, header.isUnpublished = collections[0].Owner, collections[0].Unpublished
+		header.Owner, header.IsUnpublished = collections[0].Owner, collections[0].Unpublished
 	}
-	header.IsOwner = header.Owner == e.viewer.GetUser()
+	if header.IsOwner = header.Owner == e.viewer.GetUser(); header.IsOwner || err != nil {
+		header.ReadsSnapshots = !header.IsProject
+		return header, err
+	}
+	if !header.IsProject {
+		list, err := e.viewer.GetGrants(ctx, header.Name)
+		if err != nil && e.hasVersion4() { // An earlier core lacks the call.
+			return header, err
+		}
+		grants = list.Grants
+	}
+	err = header.addGrants(ctx, e, grants)
 	return header, err
 }

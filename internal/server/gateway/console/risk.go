@@ -34,7 +34,11 @@ func assessRisk(status *pb.FederationStatus, registry *pb.SiteRegistry, storage 
 		return formatCount(count) + " of " + formatCount(stripes.GetTotal()) + " stripes"
 	}
 	view := riskView{Class: "bad", Incidents: listIncidents(registry, storage, byMargin[0] > 0), Repair: statustext.DescribeRepair(status)}
+	explainImpossibleRepair(view.Incidents, status)
 	switch {
+	case stripes.GetIsEstimate() && stripes.Unreadable+byMargin[0]+stripes.Degraded > 0:
+		view.Headline = fmt.Sprintf("Data may be at risk: the stripes are being counted. At worst, %s are unreadable, and %s have lost redundancy.",
+			describeShare(stripes.Unreadable), formatCount(stripes.Degraded))
 	case stripes.GetUnreadable() > 0:
 		view.Headline = "Saved data cannot be read: " + describeShare(stripes.Unreadable) + " are unreadable."
 	case !status.GetCurrent():
@@ -47,10 +51,28 @@ func assessRisk(status *pb.FederationStatus, registry *pb.SiteRegistry, storage 
 		view.Headline = "No stripe has lost redundancy, but a critical warning below needs attention."
 	case stripes.GetTotal() == 0:
 		view.Class, view.Headline = "good", "No data is at risk: nothing has been saved yet."
+	case stripes.AgeNs > 0 && slices.ContainsFunc(view.Incidents, func(i incident) bool { return time.Since(i.Since) < time.Duration(stripes.AgeNs) }):
+		view.Class, view.Headline = "warning", "It is unknown whether data is at risk: the stripes were counted before the last outage."
 	default:
 		view.Class, view.Headline = "good", "No data is at risk: every stripe has all its fragments."
 	}
 	return view
+}
+
+// explainImpossibleRepair corrects the predictions of incidents while no repair, or not every one, can happen.
+func explainImpossibleRepair(incidents []incident, status *pb.FederationStatus) {
+	stripes := status.GetStripes()
+	for i := range incidents {
+		switch next := &incidents[i].Next; {
+		case !status.GetCurrent():
+			*next = "Nothing is repaired without a majority of the cores."
+		case stripes.GetIsEstimate() || stripes.GetUnreadable() == 0:
+		case stripes.Degraded == 0:
+			*next = "Stripes with too few fragments cannot be repaired unless enough sites, stores or disks return."
+		default:
+			*next += " Stripes with too few fragments cannot be repaired."
+		}
+	}
 }
 
 // listIncidents predicts repairs as package repair schedules them. hasUrgentStripes is set if a stripe has no margin.

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,4 +46,29 @@ func TestRiskIsNotDeniedWithoutEvidence(t *testing.T) {
 		require.Equal(t, "bad", assessRisk(status, nil, nil).Class)
 	}
 	require.Equal(t, "good", assessRisk(&pb.FederationStatus{Current: true, Stripes: stripes}, nil, nil).Class)
+}
+
+func TestRiskQualifiesEstimatedAndEarlierCounts(t *testing.T) {
+	registry := &pb.SiteRegistry{RepairGracePeriodNs: int64(time.Hour), Sites: []*pb.Site{
+		{Name: "silent", State: pb.SiteState_SITE_STATE_UNREACHABLE, StateSinceNs: time.Now().UnixNano()},
+	}}
+	status := &pb.FederationStatus{Current: true, Stripes: &pb.StripeCounts{Total: 9, Unreadable: 2, Degraded: 7, IsEstimate: true}}
+	require.Regexp(t, "^Data may be at risk.* At worst, 2 of 9 stripes are unreadable, and 7", assessRisk(status, registry, nil).Headline)
+	var body strings.Builder
+	view := sitesView{Operations: newOperationsView([]sample{{status: status}})}
+	require.NoError(t, New(Options{}).templates.ExecuteTemplate(&body, "sites", page{Content: view}))
+	require.Contains(t, body.String(), "0 being written (at worst; the stripes are being counted)")
+
+	status.Stripes = &pb.StripeCounts{Total: 9, ByMargin: []uint64{0, 0, 9}, AgeNs: int64(24 * time.Hour)}
+	require.Contains(t, assessRisk(status, registry, nil).Headline, "counted before the last outage")
+}
+
+func TestRiskPredictsNoImpossibleRepair(t *testing.T) {
+	registry := &pb.SiteRegistry{RepairGracePeriodNs: int64(time.Hour), Sites: []*pb.Site{
+		{Name: "silent", State: pb.SiteState_SITE_STATE_UNREACHABLE, StateSinceNs: time.Now().UnixNano()},
+	}}
+	for _, isCurrent := range []bool{false, true} {
+		status := &pb.FederationStatus{Current: isCurrent, Stripes: &pb.StripeCounts{Total: 1, Unreadable: 1}}
+		require.Regexp(t, "^Nothing is repaired|^Stripes .* cannot be repaired", assessRisk(status, registry, nil).Incidents[0].Next)
+	}
 }

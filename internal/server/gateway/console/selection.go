@@ -2,6 +2,8 @@ package console
 
 import (
 	"context"
+	"crypto/rand"
+	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
@@ -20,6 +22,8 @@ type selection struct {
 	ListingNanos int64
 	// ShownDigests is the field "shown".
 	ShownDigests string
+	// LateTotals has, by path, those of the directories whose totals the listing lacked.
+	LateTotals map[string]*client.Totals
 }
 
 // parseSelection decodes the fields "item", which are percent-encoded like the field "at".
@@ -46,7 +50,26 @@ func parseSelection(e *exchange) (selected selection, err error) {
 	return selected, nil
 }
 
-// showSelection changes nothing. It answers a POST, since a URL cannot hold a page of paths.
+// storeSelection keeps a form in the session, since a URL cannot hold a page of paths, and a browser cannot go back to
+// the answer to a POST.
+func storeSelection(_ context.Context, e *exchange) error {
+	if err := e.parseForm(); err != nil {
+		return err
+	}
+	selected, err := parseSelection(e)
+	if err != nil {
+		return err
+	}
+	stored := storedSelection{rand.Text(), e.request.PostForm.Encode()}
+	if len(stored.fields) > maxFormSize {
+		return errcode.New(errcode.Invalid, "the selection has %d bytes, expected at most %d", len(stored.fields), maxFormSize)
+	}
+	e.console.sessions.setSelection(getSessionToken(e.request), stored)
+	http.Redirect(e.response, e.request, selected.GetURL("select", "selection", stored.id), http.StatusSeeOther)
+	return nil
+}
+
+// showSelection shows the session's last selection, and changes nothing.
 func showSelection(ctx context.Context, e *exchange) (err error) {
 	var view struct {
 		Header nameHeader
@@ -54,9 +77,11 @@ func showSelection(ctx context.Context, e *exchange) (err error) {
 		Forms    formSource
 		Projects []client.Project
 	}
-	if err := e.parseForm(); err != nil {
-		return err
+	stored := e.console.sessions.getSelection(getSessionToken(e.request))
+	if stored.id == "" || stored.id != e.request.URL.Query().Get("selection") {
+		return errcode.New(errcode.NotFound, "this is not the session's last selection; select the files again")
 	}
+	e.request.PostForm, _ = url.ParseQuery(stored.fields) // storeSelection has encoded it.
 	if view.selection, err = parseSelection(e); err != nil {
 		return err
 	}
@@ -71,6 +96,9 @@ func showSelection(ctx context.Context, e *exchange) (err error) {
 			return err
 		}
 		return e.renderPage("removal", "Remove files from "+view.Name, view)
+	}
+	if err := view.addMissingDigests(ctx, e); err != nil {
+		return err
 	}
 	if _, view.Projects, err = e.viewer.ListNames(ctx); err != nil {
 		return err
@@ -92,29 +120,35 @@ func checkListedVersion(ctx context.Context, e *exchange, directory location) er
 	return err
 }
 
-// addSelection calls add with the form's selection, and names the paths that fail.
-func addSelection(ctx context.Context, e *exchange, add func([]client.Target, client.ItemOptions) error) error {
+// addSelection calls add with the form's selection, and names the paths that fail or stay out of project.
+func addSelection(ctx context.Context, e *exchange, project string, add func([]client.Target, client.ItemOptions) error) (nextURL string, _ error) {
 	selected, err := parseSelection(e)
 	if err == nil && selected.SnapshotID == 0 {
 		err = e.viewer.VerifyOrigins(ctx, selected.Name, selected.Name)
 	}
 	if err != nil {
-		return err
+		return "", err
 	}
 	digests, err := selected.findShownDigests()
 	if err != nil {
-		return err
+		return "", err
 	}
-	var failures failureList
-	return failures.wrapError(add(selected.Targets, client.ItemOptions{
+	var failures, warnings failureList
+	err = add(selected.Targets, client.ItemOptions{
 		SnapshotID: selected.SnapshotID, Links: client.LinkPolicy(e.getField("links")), ReportFailure: failures.addFailure,
-		ReviewTime: time.Unix(0, selected.ListingNanos), ReviewedDigests: digests,
-	}))
+		ReportWarning: warnings.addFailure, ReviewTime: time.Unix(0, selected.ListingNanos), ReviewedDigests: digests,
+	})
+	// An absent path fails alone.
+	isPartial := errcode.Get(err) == errcode.NotFound && failures.count > 0 && failures.absentCount == failures.count && failures.count < len(selected.Targets)
+	if nextURL = getPageURL("sharing", project); isPartial || err == nil && warnings.count > 0 {
+		return e.renderOutcome("The files were added, with exceptions", append(failures.getLines(), warnings.getLines()...), nextURL)
+	}
+	return nextURL, failures.wrapError(err)
 }
 
 func createProject(ctx context.Context, e *exchange) (string, error) {
 	project := e.getField("project")
-	return getPageURL("sharing", project), addSelection(ctx, e, func(targets []client.Target, options client.ItemOptions) error {
+	return addSelection(ctx, e, project, func(targets []client.Target, options client.ItemOptions) error {
 		return e.viewer.CreateProjectFromFiles(ctx, project, targets, options)
 	})
 }
@@ -126,11 +160,12 @@ func addToProject(ctx context.Context, e *exchange) (string, error) {
 	if sessions.isFormUsed(sessionToken, formToken) {
 		return "", errcode.New(errcode.Conflict, "this form has already added its files; to share later changes, select them again")
 	}
-	return getPageURL("sharing", project), addSelection(ctx, e, func(targets []client.Target, options client.ItemOptions) (err error) {
+	return addSelection(ctx, e, project, func(targets []client.Target, options client.ItemOptions) (err error) {
 		if options.ReadVersion, err = parseVersion(versionText); err != nil {
 			return err
 		}
-		if _, err = e.viewer.AddItems(ctx, project, targets, options); err == nil {
+		result, err := e.viewer.AddItems(ctx, project, targets, options)
+		if err == nil || errcode.Get(err) == errcode.NotFound && result.FileCount > 0 {
 			sessions.markFormUsed(sessionToken, formToken)
 		}
 		return err

@@ -52,6 +52,7 @@ func showGrants(ctx context.Context, e *exchange) (err error) {
 	view.CanRevoke = view.Header.IsOwner || slices.ContainsFunc(view.Grants, func(grant client.Grant) bool {
 		return grant.Role == client.RoleManager && e.includesViewer(grant.User, view.Groups)
 	})
+	view.Header.isManager = view.CanRevoke
 	view.CanGrant = view.Header.IsOwner || view.CanRevoke && (view.Header.IsProject || view.Header.IsGroup)
 	if view.CanGrant && view.Header.IsProject {
 		if view.Tags, err = e.viewer.ListTags(ctx, name); err != nil {
@@ -88,16 +89,16 @@ func setGrant(ctx context.Context, e *exchange) (_ string, err error) {
 		return "", err
 	}
 	_, err = e.viewer.SetGrant(ctx, name, grant)
-	return getPageURL("sharing", name), err
+	return e.finishGrantChange(getPageURL("sharing", name), err)
 }
 
 func revokeGrant(ctx context.Context, e *exchange) (string, error) {
 	name, user := e.request.PathValue("name"), e.getField("user")
 	err := e.viewer.RevokeGrant(ctx, name, user)
 	if user == e.viewer.GetUser() {
-		return PathPrefix + "/", err
+		return e.finishGrantChange(PathPrefix+"/", err)
 	}
-	return getPageURL("sharing", name), err
+	return e.finishGrantChange(getPageURL("sharing", name), err)
 }
 
 // createGuest answers with the guest's URL itself, since a redirection would have to store or expose the secret.

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"context"
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
@@ -14,8 +15,13 @@ import (
 )
 
 // The field "shown" binds a selection to its listing. For the directory and each row it has a hash of the path, and the
-// digest of the files there, of 8 bytes each. It omits the directories whose totals were late.
+// digest of the files there, of 8 bytes each. A directory whose totals were late gets its record on the
+// page of the selection, which shows those totals.
 const shownRecordSize = 16
+
+func appendShownRecord(records []byte, path string, digest uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(records, xxhash.Sum64String(path)), digest)
+}
 
 // getDigest returns nil if it is unknown.
 func (r entryRow) getDigest() *uint64 {
@@ -33,9 +39,7 @@ func (r entryRow) getDigest() *uint64 {
 // EncodeShownDigests returns the field "shown".
 func (v *directoryView) EncodeShownDigests() string {
 	var records []byte
-	appendRecord := func(path string, digest uint64) {
-		records = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(records, xxhash.Sum64String(path)), digest)
-	}
+	appendRecord := func(path string, digest uint64) { records = appendShownRecord(records, path, digest) }
 	// The totals follow the listing, and may include a file that it lacks, so the rows take precedence.
 	var sum uint64
 	hasAllRows := v.FirstURL == "" && v.NextURL == ""
@@ -71,4 +75,28 @@ func (s selection) findShownDigests() (map[client.Target]uint64, error) {
 		}
 	}
 	return digests, nil
+}
+
+// addMissingDigests counts the targets that the field "shown" lacks, and adds them to it and to s.LateTotals.
+func (s *selection) addMissingDigests(ctx context.Context, e *exchange) error {
+	digests, err := s.findShownDigests()
+	if err != nil || s.SnapshotID != 0 || !e.hasVersion4() {
+		return err
+	}
+	records, _ := base64.RawURLEncoding.DecodeString(s.ShownDigests) // findShownDigests has checked it.
+	s.LateTotals = map[string]*client.Totals{}
+	for _, target := range s.Targets {
+		if _, isShown := digests[target]; isShown {
+			continue
+		}
+		totals, err := e.countDirectory(ctx, target)
+		if err != nil {
+			return err
+		}
+		if s.LateTotals[target.Path] = &totals; totals.Digest != nil {
+			records = appendShownRecord(records, target.Path, *totals.Digest)
+		}
+	}
+	s.ShownDigests = base64.RawURLEncoding.EncodeToString(records)
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -15,11 +16,15 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/statustext"
+	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/gateway/web"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
 const (
 	refreshSeconds = 5
+	// toleratedSiteCount is the number of sites without which every copy can still be read.
+	toleratedSiteCount = 2
 	// The least scales of the charts: 10 Mbit/s in bytes per second, and 1 MiB.
 	minTrafficScale = 10e6 / 8
 	minRepairScale  = 1 << 20
@@ -40,8 +45,11 @@ type siteRow struct {
 	PledgedBytes         uint64
 	// Maintenance describes the booked or current window, if any.
 	Maintenance string
+	isRetired   bool
 	// HasStoreOutage is set if the site is up, but one of its stores is down.
 	HasStoreOutage bool
+	// IsGatewaySilent is set if the site is up, but the gateway that holds its key share does not answer.
+	IsGatewaySilent bool
 
 	// The rest is for administrators.
 	Storage                   *pb.SiteStatus
@@ -52,7 +60,9 @@ type siteRow struct {
 type operationsView struct {
 	Risk riskView
 	// Status is nil if no core answered.
-	Status                     *pb.FederationStatus
+	Status *pb.FederationStatus
+	// StatusTime precedes the read of Status. CountAge qualifies its counts of stripes.
+	StatusTime, CountAge       string
 	Margins                    []marginRow
 	Repair, Traffic            chart
 	RepairSummary, RepairScale string
@@ -69,6 +79,7 @@ func showSites(ctx context.Context, e *exchange) error {
 	viewer, view := e.viewer, sitesView{IsRefreshing: e.request.URL.Query().Has("refresh")}
 	for _, site := range viewer.Profile.Trust.GetRegistry().GetSites() {
 		row := siteRow{Name: site.Name, State: membership.FormatState(site.State), Regions: strings.Join(site.Regions, ", "), PledgedBytes: site.PledgeBytes}
+		row.isRetired = site.Retired
 		if end := time.Unix(0, site.AwayEndNs); end.After(time.Now()) {
 			row.Maintenance = formatTime(time.Unix(0, site.AwayStartNs)) + " to " + formatTime(end)
 		}
@@ -78,7 +89,9 @@ func showSites(ctx context.Context, e *exchange) error {
 	subject := viewer.Profile.Principal
 	if subject.Role == principal.RoleAdmin {
 		if samples := e.console.history.getSamples(ctx, subject); len(samples) > 0 {
+			statusTime := samples[len(samples)-1].refreshStatus(ctx, viewer)
 			view.Operations = newOperationsView(samples)
+			view.Operations.StatusTime = statusTime.UTC().Format(time.DateTime) + " UTC"
 			view.Operations.Risk = assessRisk(view.Operations.Status, viewer.Profile.Trust.GetRegistry(), samples[len(samples)-1].storage)
 			view.Notices = listNotices(view.Operations.Status)
 			addSiteDetails(view.Sites, samples)
@@ -92,14 +105,7 @@ func showSites(ctx context.Context, e *exchange) error {
 	defer cancel()
 	// Without an answer, the page has a notice, or the core is of 6960906.
 	outages, _ := pb.NewStorageMaintenanceClient(viewer.Profile.Core).ListStoreOutages(ctx, &pb.Empty{})
-	for i, row := range view.Sites {
-		if row.State != membership.FormatState(pb.SiteState_SITE_STATE_UP) {
-			continue
-		}
-		if view.Sites[i].HasStoreOutage = slices.Contains(outages.GetSites(), row.Name); !view.Sites[i].HasStoreOutage {
-			view.UpCount++
-		}
-	}
+	view.addOutages(outages.GetSites(), listSilentGateways(ctx, viewer))
 	data := e.newPage("Sites", view)
 	if view.IsRefreshing {
 		data.RefreshSeconds = refreshSeconds
@@ -108,9 +114,52 @@ func showSites(ctx context.Context, e *exchange) error {
 	return nil
 }
 
+// addOutages takes the sites with a store that is down, and those whose first gateway does not answer.
+func (v *sitesView) addOutages(storeSites, gatewaySites []string) {
+	downCount := 0
+	for i := range v.Sites {
+		row := &v.Sites[i]
+		isUp := row.State == membership.FormatState(pb.SiteState_SITE_STATE_UP)
+		row.HasStoreOutage, row.IsGatewaySilent = isUp && slices.Contains(storeSites, row.Name), isUp && slices.Contains(gatewaySites, row.Name)
+		if isUp && !row.HasStoreOutage && !row.IsGatewaySilent {
+			v.UpCount++
+		} else if !row.isRetired {
+			downCount++
+		}
+	}
+	if v.Operations == nil && downCount > toleratedSiteCount {
+		v.Notices = append(v.Notices, fmt.Sprintf("%d sites are down or lost, so saved copies may be unreadable.", downCount))
+	}
+}
+
+// listSilentGateways returns the sites that are up, but whose first gateway has not answered when ctx ends.
+func listSilentGateways(ctx context.Context, viewer *web.Client) (sites []string) {
+	var mutex sync.Mutex
+	var probes sync.WaitGroup
+	for _, site := range viewer.Profile.Trust.GetRegistry().GetSites() {
+		if site.State != pb.SiteState_SITE_STATE_UP || len(site.GatewayAddresses) == 0 {
+			continue
+		}
+		probes.Go(func() {
+			connection, err := viewer.Profile.Dialer.GetConnection(transport.GetGatewayTargets(site)[0], "")
+			if err == nil {
+				_, err = pb.NewNodeReporterClient(connection).GetNodeReport(ctx, &pb.Empty{})
+			}
+			if err != nil && !errcode.IsRefusal(errcode.FromRPC(err)) { // A user's answer is a refusal.
+				mutex.Lock()
+				defer mutex.Unlock()
+				sites = append(sites, site.Name)
+			}
+		})
+	}
+	probes.Wait()
+	return sites
+}
+
 func newOperationsView(samples []sample) *operationsView {
 	status := samples[len(samples)-1].status
 	view := &operationsView{Status: status, RepairSummary: describeRepair(status), ChartSeconds: int(getChartDuration(samples).Seconds())}
+	view.CountAge = statustext.DescribeCountAge(status.GetStripes())
 	var byMargin [3]uint64
 	copy(byMargin[:], status.GetStripes().GetByMargin())
 	view.Margins = []marginRow{
@@ -154,6 +203,11 @@ func listNotices(status *pb.FederationStatus) (notices []string) {
 	}
 	if count := status.GetStripes().GetUnconfirmed(); count > 0 {
 		notices = append(notices, "Unconfirmed stripes: "+statustext.DescribeUnconfirmed(count))
+	}
+	for _, site := range status.Sites {
+		if settings := statustext.DescribeMaintenance(site.MaintenanceSettings, time.Now()); settings != "" {
+			notices = append(notices, "At "+site.Name+", "+settings+".")
+		}
 	}
 	for _, blocker := range status.UpgradeBlockers {
 		notices = append(notices, "Upgrade pending: "+blocker)

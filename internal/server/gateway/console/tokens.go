@@ -27,11 +27,16 @@ type tokenTable struct {
 type tokenEntry struct {
 	principal principal.Principal
 	expiry    time.Time
-	// usedForms has the tokens of the session's forms that have succeeded and must not run again.
-	usedForms map[string]bool
+	// usedForms has the tokens of the session's forms that have succeeded and must not run again, each with a summary of its result.
+	usedForms map[string]string
 	// previews has the digest of the last preview of each project that has not been updated since.
 	previews map[string]*uint64
+	// selection is the session's last one.
+	selection storedSelection
 }
+
+// storedSelection has the encoded fields of the form that has checked files, of at most maxFormSize bytes.
+type storedSelection struct{ id, fields string }
 
 func (t *tokenTable) addToken(principal principal.Principal, lifetime time.Duration) string {
 	t.mutex.Lock()
@@ -54,7 +59,7 @@ func (t *tokenTable) addToken(principal principal.Principal, lifetime time.Durat
 		delete(t.entries, oldestKey)
 	}
 	token := rand.Text()
-	t.entries[sha256.Sum256([]byte(token))] = tokenEntry{principal, now.Add(lifetime), map[string]bool{}, map[string]*uint64{}}
+	t.entries[sha256.Sum256([]byte(token))] = tokenEntry{principal, now.Add(lifetime), map[string]string{}, map[string]*uint64{}, storedSelection{}}
 	return token
 }
 
@@ -71,7 +76,7 @@ func (t *tokenTable) markFormUsed(token, formToken string) {
 	defer t.mutex.Unlock()
 	key := sha256.Sum256([]byte(token))
 	if entry, isFound := t.entries[key]; isFound {
-		if entry.usedForms[formToken] = true; len(entry.usedForms) >= maxUsedFormCount {
+		if entry.usedForms[formToken] = ""; len(entry.usedForms) >= maxUsedFormCount {
 			delete(t.entries, key)
 		}
 	}
@@ -80,7 +85,39 @@ func (t *tokenTable) markFormUsed(token, formToken string) {
 func (t *tokenTable) isFormUsed(token, formToken string) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	_, isUsed := t.entries[sha256.Sum256([]byte(token))].usedForms[formToken]
+	return isUsed
+}
+
+// setFormResult is for a form that markFormUsed has counted.
+func (t *tokenTable) setFormResult(token, formToken, result string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if entry, isFound := t.entries[sha256.Sum256([]byte(token))]; isFound {
+		entry.usedForms[formToken] = result
+	}
+}
+
+func (t *tokenTable) getFormResult(token, formToken string) string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	return t.entries[sha256.Sum256([]byte(token))].usedForms[formToken]
+}
+
+func (t *tokenTable) setSelection(token string, selection storedSelection) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	key := sha256.Sum256([]byte(token))
+	if entry, isFound := t.entries[key]; isFound {
+		entry.selection = selection
+		t.entries[key] = entry
+	}
+}
+
+func (t *tokenTable) getSelection(token string) storedSelection {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.entries[sha256.Sum256([]byte(token))].selection
 }
 
 // setPreview forgets the preview of project if digest is nil. It bounds the previews as markFormUsed bounds the forms.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fedstore/fedstore/client"
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/server/gateway/web"
 )
@@ -13,12 +14,14 @@ import (
 // countTimeout lets a count that misses its page continue, so that the core has it for the next one.
 const countTimeout = time.Minute
 
-// addTotals counts the directory and those among v.Rows, which options have listed, if that takes at most detailTimeout.
-func (v *directoryView) addTotals(ctx context.Context, e *exchange, options client.ListOptions) {
+var errStillCounting = errcode.New(errcode.Unavailable, "The files of the directories are still being counted.")
+
+// addTotals counts the directory and those among v.Rows, which options have listed, if that takes at most timeout.
+func (v *directoryView) addTotals(ctx context.Context, e *exchange, options client.ListOptions, timeout time.Duration) {
 	if v.IncludesDeleted {
 		return // The totals are those of the current files.
 	}
-	waitContext, cancel := context.WithTimeout(ctx, detailTimeout)
+	waitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	release := e.console.counts.acquireName(waitContext, v.Name)
 	if v.IsCounting = release == nil; v.IsCounting {
@@ -57,6 +60,30 @@ func (v *directoryView) addTotals(ctx context.Context, e *exchange, options clie
 		if row := &v.Rows[i]; row.Type == client.TypeDirectory && totalsByPath[row.Path] != nil {
 			row.SetTotals(*totalsByPath[row.Path])
 		}
+	}
+}
+
+// countDirectory is GetTotals for a page that cannot do without it. A count that outlasts ctx continues.
+func (e *exchange) countDirectory(ctx context.Context, target client.Target) (client.Totals, error) {
+	release := e.console.counts.acquireName(ctx, target.Name)
+	if release == nil {
+		return client.Totals{}, errStillCounting
+	}
+	var totals client.Totals
+	finished := make(chan error, 1)
+	go func() {
+		defer release()
+		ctx, cancel := context.WithTimeout(e.console.lifetime, countTimeout)
+		defer cancel()
+		var err error
+		totals, _, err = e.viewer.GetTotals(ctx, target, client.TotalsOptions{})
+		finished <- err
+	}()
+	select {
+	case err := <-finished:
+		return totals, err
+	case <-ctx.Done():
+		return client.Totals{}, errStillCounting
 	}
 }
 

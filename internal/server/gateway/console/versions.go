@@ -33,7 +33,7 @@ func showVersions(ctx context.Context, e *exchange) (err error) {
 	if err != nil {
 		return err
 	}
-	if view.Header.IsOwner && !view.Header.IsProject {
+	if view.Header.CanSave() {
 		if view.Schedule, err = findSchedule(ctx, e, view.Name); err != nil {
 			return err
 		}

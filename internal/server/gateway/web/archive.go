@@ -6,6 +6,7 @@ import (
 	"compress/gzip"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"mime"
 	"net/http"
@@ -37,34 +38,38 @@ type ArchiveOptions struct {
 // directory. If it returns an error, it has sent nothing. A later failure aborts the connection before the gzip
 // trailer, without which a tar file that ends between two entries would look complete.
 func (c *Client) SendArchive(response http.ResponseWriter, request *http.Request, target client.Target, options ArchiveOptions) error {
-	ctx := request.Context()
-	tree, err := c.OpenTree(ctx, target, options.TreeOptions)
-	if err != nil {
-		return err
-	}
-	rootName := path.Base(path.Join(target.Name, target.Path))
-	if target.Path == "" && target.Tag != "" {
-		rootName += "-" + target.Tag
-	}
-	if tree.UnreadableCount > 0 {
-		if !options.OmitsUnreadable {
-			return errcode.New(errcode.Conflict, "%d of %d files, such as %q, are %w",
-				tree.UnreadableCount, tree.UnreadableCount+tree.FileCount, tree.FirstUnreadable, ErrUnreadableEntries)
-		}
-		rootName += "-incomplete"
-	}
-	if err := c.VerifyOrigins(ctx, target.Name, tree.UncopiedCollections...); err != nil {
-		return err
-	}
-	body := &bodyWriter{response: response, writeHeader: func(response http.ResponseWriter) {
-		header := response.Header()
-		header.Set("Accept-Ranges", "none")
-		header.Set("Content-Type", "application/gzip")
-		header.Set("X-Content-Type-Options", "nosniff")
-		header.Set("Content-Disposition", FormatDisposition(rootName+".tar.gz"))
-		response.WriteHeader(http.StatusOK)
-	}}
+	ctx, body := request.Context(), &bodyWriter{response: response}
+	// The reservation precedes the listing of the whole directory, and so bounds the concurrent listings too.
 	return c.sendBody(ctx, body, client.MinReadAheadSize, func() error {
+		tree, err := c.OpenTree(ctx, target, options.TreeOptions)
+		if err != nil {
+			return err
+		}
+		rootName, fileSuffix := path.Base(path.Join(target.Name, target.Path)), ".tar.gz"
+		if target.Path == "" && target.Tag != "" {
+			rootName += "-" + target.Tag
+		}
+		if options.SnapshotID != 0 {
+			fileSuffix = fmt.Sprintf("-snapshot-%d%s", options.SnapshotID, fileSuffix)
+		}
+		if tree.UnreadableCount > 0 {
+			if !options.OmitsUnreadable {
+				return errcode.New(errcode.Conflict, "%d of %d files, such as %q, are %w",
+					tree.UnreadableCount, tree.UnreadableCount+tree.FileCount, tree.FirstUnreadable, ErrUnreadableEntries)
+			}
+			rootName += "-incomplete"
+		}
+		if err := c.VerifyOrigins(ctx, target.Name, tree.UncopiedCollections...); err != nil {
+			return err
+		}
+		body.writeHeader = func(response http.ResponseWriter) {
+			header := response.Header()
+			header.Set("Accept-Ranges", "none")
+			header.Set("Content-Type", "application/gzip")
+			header.Set("X-Content-Type-Options", "nosniff")
+			header.Set("Content-Disposition", FormatDisposition(rootName+fileSuffix))
+			response.WriteHeader(http.StatusOK)
+		}
 		if request.Method == http.MethodHead {
 			return nil
 		}
