@@ -146,6 +146,25 @@ The nine that are found stay in `test/system/undone/seen`, and the other patches
 miss may be a weak patch. Four misses ran only five plans, because `project-links` seed 3 raised a false alarm: an update also mirrors a directory that is a
 link's target, which the model did not expect with `--links keep`. That is fixed.
 
+## Checks that could not fail
+
+A review listed exemptions that could hide a bug. Each stricter check first only logged its violations, over all plans of CI. None showed a bug of the product.
+
+| Before | Now |
+|---|---|
+| The only job of a project was a usage error | It uses `--detach` and `job wait`, and any usage error fails the test |
+| No schedule had a second run | `TestJobPlan` |
+| One restore exempted all later copies from the checks of deletion, retention and views | Only contents that existed at that restore. That is still more than the lost stripes, and any number of unreadable stripes passes then |
+| A faulted protect forgot the deletion times in every collection | Only in its own |
+| The exit codes of a fetch, and of a protect or unprotect that leaves a file out, were not checked | They must agree with the files and copies |
+| A tag, a freeze and `--undo` could always fail | Only for a reason that the model has |
+| A timeout counted as a refusal | Only during a fault |
+| An absent site skipped all checks of health | Only those of degraded and unconfirmed stripes |
+| Three general seeds, and five voters after a restore | Six, and seven |
+
+Seed 11 fails for another reason. A collection moves to another agent and back, an older backup is restored, and that restore is undone. The
+confirmation then asks for a new `publish`, which the model does not expect.
+
 ## Found in the product
 
 - After a mistaken restore was undone, [an agent kept its refusal](../bugs/restore/undone_restore_keeps_refused_registration.md), and

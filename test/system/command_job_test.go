@@ -2,14 +2,20 @@ package system
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/dev/sim"
+	"github.com/fedstore/fedstore/internal/dev/sim/memnet"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+	"github.com/fedstore/fedstore/test/virtual"
 )
 
 func init() {
@@ -22,7 +28,51 @@ func init() {
 		o.finish = func() { w.cancelJobs(user) }
 		return o
 	}, "job cancel")
-	registerAction("protect project --every", 2, buildProjectJob)
+	registerAction("protect project --detach", 2, buildProjectJob)
+}
+
+// TestJobPlan runs the jobs that the seeded plans rarely draw, or cancel after their first run.
+func TestJobPlan(t *testing.T) {
+	t.Parallel()
+	runWorld(t, false, func(w *world) {
+		w.createInitialData()
+		w.checkSecondRun()
+		for seed, faultName := range []string{"", "", "lost reply", "overtaken"} {
+			w.runStep(step{Action: "protect project --detach", Fault: faultName, Seed: seed})
+		}
+		w.requireThat(slices.ContainsFunc(virtual.ListSuccessfulCommands(w.Federation), func(line string) bool {
+			return strings.Contains(line, " job wait ")
+		}), "no job of a project has succeeded")
+	})
+}
+
+// checkSecondRun specifies the second run of a schedule as a protect of the files that were not released meanwhile.
+func (w *world) checkSecondRun() {
+	const interval, editedLeaf, releasedLeaf = 20 * time.Second, "c/f1", "c/f2"
+	collection := collections[0]
+	user := w.getOwner(collection)
+	w.writeLeaf(collection, editedLeaf, fmt.Sprint("file", w.allocateID()))
+	w.writeLeaf(collection, releasedLeaf, fmt.Sprint("file", w.allocateID()))
+	w.runOperation(w.newProtect(user, collection, path.Dir(editedLeaf), "--every", interval.String()), "")
+	w.runOperation(w.newUnprotect(user, collection, releasedLeaf), "")
+	w.writeLeaf(collection, editedLeaf, fmt.Sprint("file", w.allocateID()))
+
+	o, earlierCount := w.newProtect(user, collection, editedLeaf), len(w.state.listSnapshots(collection))
+	o.submitForm = func(context.Context, func(*memnet.Host)) sim.CommandResult {
+		var snapshots []struct{ ID uint64 }
+		for deadline := time.Now().Add(2 * interval); len(snapshots) <= earlierCount; time.Sleep(time.Second) {
+			w.requireThat(time.Now().Before(deadline), "the schedule has had no second run")
+			snapshots = queryLines[struct{ ID uint64 }](w, o.profile, "snapshot", "list", collection)
+		}
+		w.cancelJobs(user)
+		return sim.CommandResult{Stdout: fmt.Appendf(nil, `{"snapshot_id":%d}`, snapshots[len(snapshots)-1].ID)}
+	}
+	applyProtect := o.apply
+	o.apply = func(s state) verdict {
+		delete(s, newPathFact(kindLatest, collection, releasedLeaf))
+		return applyProtect(s)
+	}
+	w.runOperation(o, "")
 }
 
 // buildProjectJob usually first gives the project's owner all collections, and adds a path of each.
@@ -36,9 +86,7 @@ func buildProjectJob(w *world) *operation {
 		}
 		w.runOperation(w.newProjectAdd(user, project, collection, w.choosePath(), "content", ""), "")
 	}
-	o := w.newProjectProtect(user, project, "--every", "366d")
-	o.finish = func() { w.cancelJobs(user) }
-	return o
+	return w.detachProtect(w.newProjectProtect(user, project))
 }
 
 // cancelJobs ends the jobs of user, so that none takes effect in a later step.

@@ -72,6 +72,11 @@ func (w *world) hasLostStripes() bool {
 	return w.mayHaveLostStripes && w.getStatus().Stripes.Unreadable > 0
 }
 
+// mayBeLost reports whether the copy of version may be in a stripe that was deleted after a restored backup.
+func (w *world) mayBeLost(version fileVersion) bool {
+	return w.mayHaveLostStripes && (w.restoredContents[version.content] || version.content == unknown)
+}
+
 func (w *world) releasePreservedFragments() {
 	if restore := w.getStatus().Restore; restore != nil {
 		for _, site := range approvingSites {
@@ -129,6 +134,9 @@ func (w *world) restoreBackup(backup savedBackup, isReverting, hasStripes bool) 
 		}
 		w.state, w.mayHaveLostStripes = w.revertState(backup), backup.mayHaveLostStripes || !hasStripes
 		clear(w.earliestDeletions)
+		for version := range w.pastVersions {
+			w.restoredContents[version.content] = true
+		}
 	}
 	for index := range w.backups {
 		w.backups[index].isOfAncestor = true

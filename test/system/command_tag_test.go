@@ -3,6 +3,7 @@ package system
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -26,9 +27,10 @@ func init() {
 		project, allowsUnprotected := chooseOne(w, existing[min(1, len(existing)-1):]...), w.drawChance(50)
 		o := w.newUserOperation(w.chooseActor(project), []string{project}, "project", "freeze", project, fmt.Sprint("--allow-unprotected=", allowsUnprotected))
 		o.apply = func(s state) verdict {
+			result := max(w.requireHoldableItems(s, project, allowsUnprotected), s.requireOwner(o.user, project))
 			w.holdItems(s, project, allowsUnprotected)
 			s[newFact(kindFrozen, project)] = isSet
-			return max(mayFail, s.requireOwner(o.user, project))
+			return result
 		}
 		return o
 	}, "project freeze")
@@ -43,6 +45,14 @@ func (s state) listVersions(project string) []string {
 		}
 	}
 	return versions
+}
+
+// requireHoldableItems returns mustSucceed if each item of project has a durable copy, or needs none. checkCopies detects
+// a success that lacks one.
+func (w *world) requireHoldableItems(s state, project string, allowsUnprotected bool) verdict {
+	return mayFailIf(slices.ContainsFunc(s.listItemVersions(project), func(version fileVersion) bool {
+		return w.mayBeLost(version) || !allowsUnprotected && (!w.copies[version].Durable || s[version.getFact(kindReleased)] != "")
+	}))
 }
 
 // holdItems records that a hold cancels a release when that expires, and which items must have a copy.
@@ -98,19 +108,19 @@ func (w *world) newTag(user, project, tag string) *operation {
 func (w *world) newTagWithOption(user, project, tag string, allowsUnprotected bool) *operation {
 	o := w.newUserOperation(user, []string{project}, "project", "tag", project, tag, fmt.Sprint("--allow-unprotected=", allowsUnprotected))
 	o.apply = func(s state) verdict {
-		result, version := max(mayFail, s.requireOwner(user, project)), project+"@"+tag
+		result, version := max(w.requireHoldableItems(s, project, allowsUnprotected), s.requireOwner(user, project)), project+"@"+tag
 		existence, manifest := newPathFact(kindTag, project, tag), newPathFact(kindManifest, project, tag)
 		switch description := s.describeManifest(project); s[existence] {
 		case isSet:
 			w.holdItems(s, version, allowsUnprotected)
-			return result // A tag never moves.
+			return max(result, mayFail) // A tag never moves.
 		case unknown:
 			for _, collection := range collections {
 				itemSet{s, version, collection}.forgetLeaves(leafPaths...)
 			}
-			s[manifest] = unknown
+			s[manifest], result = unknown, max(result, mayFail)
 		default:
-			if description != unknown {
+			if result = max(result, mayFailIf(s[manifest] != "")); description != unknown {
 				result = max(result, s.requireValue(manifest, "", description))
 			}
 			s[manifest] = description

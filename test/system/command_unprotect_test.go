@@ -58,7 +58,7 @@ func (w *world) newUnprotect(user, collection, subtree string) *operation {
 		referenced := s.listReferencedVersions()
 		for _, version := range w.listPastVersions(collection, subtree) {
 			release, hold := version.getFact(kindReleased), s.getHold(version)
-			hasCopy, hasHold = hasCopy || slices.Contains(referenced, version), hasHold || hold != ""
+			hasCopy, hasHold = hasCopy || slices.Contains(referenced, version) && !w.mayBeLost(version), hasHold || hold != ""
 			if hold == isSet {
 				continue
 			}
@@ -72,7 +72,13 @@ func (w *world) newUnprotect(user, collection, subtree string) *operation {
 				s[release] = w.startTime.Format(time.RFC3339)
 			}
 		}
-		return max(mayFailIf(!hasCopy || hasHold || w.mayHaveLostStripes), s.requireOwner(user, collection))
+		return max(mayFailIf(!hasCopy || hasHold), s.requireOwner(user, collection))
+	}
+	o.checkResult = func() {
+		for version, listed := range w.copies {
+			isNamed := version.collection == collection && isWithin(version.path, subtree)
+			w.requireThat(o.result.ExitCode != 0 || !isNamed || !listed.hasKeptCopy(), "unprotect has succeeded, but %v is %+v", version, listed)
+		}
 	}
 	o.buildOpposite = func() *operation {
 		if w.drawChance(50) {
@@ -86,11 +92,15 @@ func (w *world) newUnprotect(user, collection, subtree string) *operation {
 func (w *world) newUndo(user, collection, subtree string) *operation {
 	o := w.newUserOperation(user, []string{collection}, "unprotect", collection+":"+subtree, "--undo")
 	o.apply = func(s state) verdict {
+		hasRelease, mayLackCopy := false, false
 		for _, version := range w.listPastVersions(collection, subtree) {
-			s.cancelRelease(version, !s.mayBeDeleted(version, o.endTime))
+			mayBeDeleted := s.mayBeDeleted(version, o.endTime)
+			hasRelease = hasRelease || s[version.getFact(kindReleased)] != "" && w.copies[version].DeleteAfter != ""
+			mayLackCopy = mayLackCopy || mayBeDeleted || w.mayBeLost(version)
+			s.cancelRelease(version, !mayBeDeleted)
 			s.allowRearchiving(version)
 		}
-		return max(mayFail, s.requireOwner(user, collection))
+		return max(mayFailIf(!hasRelease || mayLackCopy), s.requireOwner(user, collection))
 	}
 	o.buildOpposite = func() *operation { return w.newUnprotect(user, collection, subtree) }
 	return o

@@ -63,7 +63,7 @@ func (w *world) adoptSnapshotEntries(collection string) {
 				keys = append(keys, newPathFact(kindLatest, collection, leaf))
 			}
 			for _, key := range keys {
-				if listed := w.copies[version]; s[key] == unknown && entry.hasKeptCopy() && !entry.Unstable && listed.hasKeptCopy() && !listed.Unstable && !w.mayHaveLostStripes {
+				if listed := w.copies[version]; s[key] == unknown && entry.hasKeptCopy() && !entry.Unstable && listed.hasKeptCopy() && !listed.Unstable && !w.mayBeLost(version) {
 					s[key] = version.content
 				}
 				mayBeDeleted := s[fileVersion{collection, leaf, s[key]}.getFact(kindReleased)] != "" && !entry.hasKeptCopy()
@@ -80,7 +80,7 @@ func (w *world) checkCopyLifetimes(collection string) {
 	now := time.Now()
 	for version, earliestTime := range w.earliestDeletions {
 		if _, found := w.copies[version]; !found && version.collection == collection {
-			w.requireThat(now.Add(clockTolerance).After(earliestTime) || w.mayHaveLostStripes, "%v is gone %v early", version, earliestTime.Sub(now))
+			w.requireThat(now.Add(clockTolerance).After(earliestTime) || w.mayBeLost(version), "%v is gone %v early", version, earliestTime.Sub(now))
 			delete(w.earliestDeletions, version)
 		}
 	}
@@ -108,9 +108,11 @@ func (w *world) checkCopyLifetimes(collection string) {
 	}
 }
 
-// forgetPendingDeletions follows a failed protect. The released copies that its stage has claimed are no longer listed.
-func (w *world) forgetPendingDeletions() {
-	maps.DeleteFunc(w.earliestDeletions, func(version fileVersion, _ time.Time) bool { return w.copies[version].DeleteAfter != "" })
+// forgetPendingDeletions follows a failed protect of names. The released copies that its stage has claimed are no longer listed.
+func (w *world) forgetPendingDeletions(names []string) {
+	maps.DeleteFunc(w.earliestDeletions, func(version fileVersion, _ time.Time) bool {
+		return slices.Contains(names, version.collection) && w.copies[version].DeleteAfter != ""
+	})
 }
 
 // listRestrictableLeaves returns the narrowed paths, and those to which they lead through any versions of the links.

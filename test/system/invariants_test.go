@@ -12,7 +12,7 @@ import (
 
 // checkInvariants checks the promises for names, or for all names if it is empty.
 func (w *world) checkInvariants(names []string) {
-	w.checkEndedAccess(w.state, names)
+	w.checkEndedAccess(w.state, names, false)
 	w.checkGuests(w.state, names, true)
 	w.checkCopies()
 	if w.checkFragments(); w.drawChance(10) {
@@ -62,14 +62,21 @@ func (w *world) checkFinalState() {
 	}
 }
 
-// checkEndedAccess requires that no read succeeds which s forbids. It may run during a fault.
-func (w *world) checkEndedAccess(s state, names []string) {
+// checkEndedAccess requires that no read succeeds which s forbids. Unless hasFault, a timeout is no refusal.
+func (w *world) checkEndedAccess(s state, names []string, hasFault bool) {
 	var probes sync.WaitGroup
+	timeout := commandTimeout
+	if hasFault {
+		timeout = "3s"
+	}
 	requireRefusal := func(profile string, target []string) {
-		arguments := append([]string{"cat", "--timeout", "3s", "--source", chooseOne(w, "auto", "durable")}, target...)
+		arguments := append([]string{"cat", "--timeout", timeout, "--source", chooseOne(w, "auto", "durable")}, target...)
 		probes.Go(func() {
 			if result, err := w.RunCommand(w.t.Context(), profile, arguments...); err == nil || len(result.Stdout) > 0 {
 				w.recordEvent("VIOLATION: %s has no access, but %q returned %d bytes", filepath.Base(profile), arguments, len(result.Stdout))
+				w.t.Fail()
+			} else if !hasFault && result.ExitCode != exitDenied {
+				w.recordEvent("VIOLATION: %s has no access, but got no refusal: %v", filepath.Base(profile), err)
 				w.t.Fail()
 			}
 		})
@@ -151,7 +158,7 @@ func (w *world) listCopyViolations(s state) (violations []string) {
 		if release := s[version.getFact(kindReleased)]; release != "" && release != unknown && listed.DeleteAfter == "" {
 			violations = append(violations, fmt.Sprintf("%v was released, but has no delete_after", version))
 		}
-		if s[version.getFact(kindRetained)] == isSet && listed.RetainUntil == "" && !w.mayHaveLostStripes {
+		if s[version.getFact(kindRetained)] == isSet && listed.RetainUntil == "" && !w.mayBeLost(version) {
 			violations = append(violations, fmt.Sprintf("%v is retained, but has no retain_until", version))
 		}
 		if region := s.getRequiredRegion(version); region != "" && listed.Region != region {
@@ -204,10 +211,20 @@ func (w *world) checkSnapshotBytes(collection, id string) {
 	defer os.RemoveAll(outputDirectory)
 	actual := readTree(outputDirectory)
 	w.recordRead(reader, collection, collection, actual, startTime)
+	mayFail := false
 	for leaf, expected := range w.state.getSnapshotTree(collection, id) {
 		mayBeDeleted := w.state.mayBeDeleted(fileVersion{collection, leaf, expected}, time.Now())
+		mayFail = mayFail || actual[leaf] != expected || w.snapshotEntries[newPathFact(kindSnapshot, collection, id)][leaf].Unstable
 		w.requireThat(actual[leaf] == expected || expected == unknown || mayBeDeleted && actual[leaf] == "",
 			"snapshot %s of %s has %q at %s, expected %q: %v", id, collection, actual[leaf], leaf, expected, err)
+	}
+	if w.requireThat(err == nil || mayFail, "the fetch of snapshot %s of %s has every file, but has failed: %v", id, collection, err); err != nil {
+		return
+	}
+	// A release may expire between the two commands, which only shortens the listing.
+	for _, entry := range w.listEntries(w.getProfile(reader), collection+":", "--snapshot", id) {
+		w.requireThat(actual[entry.Path] == findContent(entry.Hash),
+			"the fetch of snapshot %s of %s has succeeded with %q for %+v", id, collection, actual[entry.Path], entry)
 	}
 }
 
@@ -219,6 +236,7 @@ func (w *world) checkProjectBytes(version string) {
 	reader, startTime := chooseOne(w, readers...), time.Now()
 	outputDirectory, err := w.fetchDurable(reader, formatTarget(version, "")...)
 	defer os.RemoveAll(outputDirectory)
+	isComplete, mayFail := true, w.hasWithdrawals[version]
 	for _, collection := range collections {
 		items, actual := itemSet{w.state, version, collection}, readTree(filepath.Join(outputDirectory, collection))
 		w.recordRead(reader, strings.Split(version, "@")[0], collection, actual, startTime)
@@ -226,6 +244,10 @@ func (w *world) checkProjectBytes(version string) {
 			expected := items.getValue(kindItem, leaf)
 			w.requireThat(actual[leaf] == expected || actual[leaf] == "" && items.getValue(kindHeld, leaf) != expected,
 				"%s reads %q at %s/%s of %s, expected %q: %v", reader, actual[leaf], collection, leaf, version, expected, err)
+			isComplete = isComplete && actual[leaf] == expected
+			mayFail = mayFail || w.copies[fileVersion{collection, leaf, expected}].Unstable
 		}
 	}
+	w.requireThat(isComplete || err != nil, "the fetch of %s has succeeded without some files", version)
+	w.requireThat(!isComplete || mayFail || err == nil, "the fetch of %s has every file, but has failed: %v", version, err)
 }

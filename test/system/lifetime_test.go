@@ -108,7 +108,7 @@ func (w *world) updateObligations() {
 	s := w.state
 	for version, listed := range w.copies {
 		// A release that was unknown has not happened, so the copy must stay.
-		if release := version.getFact(kindReleased); s[release] == unknown && listed.DeleteAfter == "" && !w.mayHaveLostStripes {
+		if release := version.getFact(kindReleased); s[release] == unknown && listed.DeleteAfter == "" && !w.mayBeLost(version) {
 			delete(s, release)
 		}
 	}

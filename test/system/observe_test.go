@@ -26,7 +26,7 @@ const (
 	kindItem        = "item"        // PROJECT or PROJECT@TAG, COLLECTION/PATH: the content, unless it is withdrawn
 )
 
-const exitDenied, exitUnavailable = 3, 4
+const exitUsage, exitDenied, exitUnavailable = 2, 3, 4
 
 func newFact(kind, name string) fact           { return fact{kind: kind, name: name} }
 func newPathFact(kind, name, path string) fact { return fact{kind: kind, name: name, path: path} }
@@ -86,7 +86,7 @@ func (w *world) waitUntilHealthy() {
 			case "unreachable":
 				return fmt.Errorf("%s is unreachable", site.Name)
 			case "away":
-				return nil // Its stripes count as degraded.
+				status.Stripes.Degraded, status.Stripes.Unconfirmed = 0, 0 // Its groups count as unavailable.
 			}
 		}
 		if w.mayHaveLostStripes {

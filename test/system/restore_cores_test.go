@@ -102,12 +102,12 @@ func (w *world) restoreCores(r restoration) {
 	w.waitForVoters()
 }
 
-// waitForVoters waits until the restored history has more voters than a later restore has survivors.
+// waitForVoters waits until the restored history has all its voters.
 func (w *world) waitForVoters() {
 	w.waitUntil(func() error {
 		var status federationStatus
 		err := w.RunJSON(w.t.Context(), w.GetAdminProfile(approvingSites[0]), &status, "status")
-		if err == nil && (!status.Current || len(status.Voters) < siteCount-2) {
+		if err == nil && (!status.Current || len(status.Voters) < siteCount) {
 			return fmt.Errorf("the voters are %v", status.Voters)
 		}
 		return err

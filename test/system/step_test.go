@@ -158,7 +158,7 @@ func (w *world) runOperation(first *operation, faultName string) {
 		w.requireThat(first.apply != nil && first.apply(maps.Clone(w.state)) != mustSucceed, "the command has failed without a fault")
 	}
 	if outcome.endFault != nil {
-		w.checkEndedAccess(mergeStates(w.listCandidates(outcome)), first.names)
+		w.checkEndedAccess(mergeStates(w.listCandidates(outcome)), first.names, true)
 		outcome.endFault()
 		w.recordEvent("  the fault has ended")
 		time.Sleep(time.Second)
@@ -178,10 +178,11 @@ func (w *world) runOperation(first *operation, faultName string) {
 	if faultName != "" || first.finish != nil {
 		w.waitUntilHealthy()
 	}
-	if slices.ContainsFunc(outcome.orders[0], func(o *operation) bool {
-		return (o.result.ExitCode != 0 || o.isFaulted) && slices.Contains([]string{"protect", "archive"}, o.arguments[0])
-	}) {
-		w.forgetPendingDeletions()
+	for _, o := range outcome.orders[0] {
+		w.requireThat(o.result.ExitCode != exitUsage, "%q is a usage error", o.arguments)
+		if (o.result.ExitCode != 0 || o.isFaulted) && slices.Contains([]string{"protect", "archive"}, o.arguments[0]) {
+			w.forgetPendingDeletions(o.names)
+		}
 	}
 	if checksOnlyFiles {
 		w.checkFiles(outcome)

@@ -24,10 +24,10 @@ type suspendedName struct {
 func (w *world) confirmRestore(backup savedBackup, credentials map[string]verdict) *operation {
 	withoutAccess := w.state.removeGrants()
 	maps.DeleteFunc(withoutAccess, func(key fact, _ string) bool { return key.kind == kindOwner })
-	w.checkEndedAccess(withoutAccess, nil)
+	w.checkEndedAccess(withoutAccess, nil, false)
 	w.confirmSites(backup)
 	time.Sleep(agentStartDelay)
-	w.checkEndedAccess(w.state.removeGrants(), nil)
+	w.checkEndedAccess(w.state.removeGrants(), nil, false)
 	w.renewRestoredUsers(credentials)
 	w.updateObligations()
 	w.checkSuspendedNames()
@@ -38,7 +38,7 @@ func (w *world) confirmRestore(backup savedBackup, credentials map[string]verdic
 	lastOwner := chooseOne(w, owners...)
 	if w.drawChance(30) {
 		w.runRecorded(w.t.Context(), w.getProfile(lastOwner), "restore", "confirm")
-		w.checkEndedAccess(w.state.removeGrants(), nil)
+		w.checkEndedAccess(w.state.removeGrants(), nil, false)
 	}
 	w.repeatUntilSuccess(w.getProfile(getOtherOwner(lastOwner)), "restore", "confirm", "--keep-sharing")
 	confirmation := w.newProcedure(getSite(lastOwner), []string{"restore", "confirm", "--keep-sharing"}, func(sim.CommandResult) {})
@@ -124,7 +124,8 @@ func (w *world) checkSuspendedNames() {
 	}
 	for range 2 {
 		change := chooseOne(w, changes...)
-		w.requireThat(w.runRecorded(w.t.Context(), change.profile, change.arguments...).ExitCode != 0, "a suspended name was changed")
+		isEmptyProtect := change.arguments[0] == "protect" && change.names[0] == project && len(w.state.listItemVersions(project)) == 0
+		w.requireThat(w.runRecorded(w.t.Context(), change.profile, change.arguments...).ExitCode != 0 || isEmptyProtect, "a suspended name was changed")
 	}
 	revocation := actions[chooseOne(w, "revoke", "project remove")].build(w)
 	if revocation == nil || w.state.requireOwner(revocation.user, revocation.names[0]) != mustSucceed {

@@ -44,7 +44,7 @@ func runSeeds(t *testing.T, defaultSeeds string, newPlan func(seed int) plan) {
 }
 
 func TestSeededPlans(t *testing.T) {
-	runSeeds(t, "1-3", func(seed int) plan { return newPlanGenerator(getStepCount(t)).Example(seed) })
+	runSeeds(t, "1-6", func(seed int) plan { return newPlanGenerator(getStepCount(t)).Example(seed) })
 }
 
 func TestFocusedPlans(t *testing.T) {

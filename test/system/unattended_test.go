@@ -48,12 +48,14 @@ func newUnattendedPlan(seed int) plan {
 	return drawn
 }
 
-// buildDetachedProtect specifies `protect --detach` and `job wait` together as one protect.
 func buildDetachedProtect(w *world) *operation {
 	collection := w.chooseCollection()
 	w.editTreeRandomly(collection)
-	user := w.getOwner(collection)
-	o := w.newProtect(user, collection, w.choosePath())
+	return w.detachProtect(w.newProtect(w.getOwner(collection), collection, w.choosePath()))
+}
+
+// detachProtect specifies `protect --detach` and `job wait` together as the protect o.
+func (w *world) detachProtect(o *operation) *operation {
 	o.arguments, o.buildLaterRun = append(o.arguments, "--detach"), nil
 	var job struct {
 		ID uint64 `json:"job_id"`
@@ -65,14 +67,16 @@ func buildDetachedProtect(w *world) *operation {
 		}
 		return w.runRecorded(ctx, o.profile, "job", "wait", fmt.Sprint(job.ID))
 	}
-	o.finish = func() { w.cancelJobs(user) }
+	o.finish = func() { w.cancelJobs(o.user) }
 	checkProtect := o.checkResult
 	o.checkResult = func() {
 		type listedJob struct {
 			ID    uint64
 			State string
 		}
-		checkProtect()
+		if checkProtect(); job.ID == 0 {
+			return // The job was refused.
+		}
 		jobs := queryLines[listedJob](w, o.profile, "job", "list")
 		w.requireThat(slices.Contains(jobs, listedJob{job.ID, "succeeded"}) == (o.result.ExitCode == 0),
 			"the wait for job %d has exit code %d, but 'job list' prints %v", job.ID, o.result.ExitCode, jobs)

@@ -42,7 +42,7 @@ func (w *world) checkMirror(version string) {
 	target, profile := formatTarget(version, ""), w.getProfile(w.getOwner(project))
 	directory := filepath.Join(w.Directory, "mirror-"+project+w.state[newFact(kindDeletion, project)]+w.lastRestoreID)
 	items := w.state.listItemVersions(version)
-	if len(items) == 0 || w.hasWithdrawals[version] || w.mayHaveLostStripes || slices.ContainsFunc(items, func(item fileVersion) bool {
+	if len(items) == 0 || w.hasWithdrawals[version] || slices.ContainsFunc(items, w.mayBeLost) || slices.ContainsFunc(items, func(item fileVersion) bool {
 		isCurrent := w.indexes[item.collection][item.path] == item.content && w.trees[item.collection][item.path] == item.content
 		return !w.copies[item].hasKeptCopy() && (!isCurrent || !w.state.isScanned(item.collection)) || w.copies[item].Unstable
 	}) {
@@ -82,7 +82,7 @@ func (w *world) checkServingProjects(version string) {
 // checkVerification requires that `verify` succeeds exactly if each item has a durable copy.
 func (w *world) checkVerification(version string) {
 	items := w.state.listItemVersions(version)
-	if len(items) == 0 || w.hasWithdrawals[version] || w.mayHaveLostStripes {
+	if len(items) == 0 || w.hasWithdrawals[version] || slices.ContainsFunc(items, w.mayBeLost) {
 		return
 	}
 	_, err := w.runQuery(w.getProfile(w.getOwner(strings.Split(version, "@")[0])), append([]string{"verify"}, formatTarget(version, "")...)...)
@@ -127,19 +127,20 @@ func (w *world) checkIndex(collection string, leaves []string) {
 
 // checkPartialProtect requires that a protect which names failed files has saved the other ones of versions, and each
 // regular file that has its original and no link's region. The paths of a project's failures have a collection.
-// A successful protect must leave none of versions unverified.
+// A successful protect must leave each of versions durable, also those of other owners.
 func (w *world) checkPartialProtect(o *operation, versions []fileVersion) {
+	for _, version := range versions {
+		isListed := w.indexes[version.collection] != nil && version.content != "" && version.content != unknown
+		w.requireThat(o.result.ExitCode != 0 || !isListed || w.copies[version].Durable,
+			"the protect has succeeded, but the copy of %v is %+v", version, w.copies[version])
+	}
 	var output struct{ Failures []struct{ Path string } }
-	if o.result.DecodeJSON(&output) != nil || len(output.Failures) == 0 && o.result.ExitCode != 0 || o.lacksOriginals || slices.Contains(o.arguments, "--region") || w.mayHaveLostStripes {
+	if o.result.DecodeJSON(&output) != nil || len(output.Failures) == 0 || o.lacksOriginals || slices.Contains(o.arguments, "--region") {
 		return
 	}
 	for _, version := range versions {
 		collection := version.collection
-		if w.state.requireOwner(o.user, collection) != mustSucceed || !w.state.isScanned(collection) || version.content == "" || version.content == unknown {
-			continue
-		}
-		if len(output.Failures) == 0 {
-			w.requireThat(!w.copies[version].Unverified, "%v is unverified after a successful protect", version)
+		if w.state.requireOwner(o.user, collection) != mustSucceed || !w.state.isScanned(collection) || version.content == "" || version.content == unknown || w.mayBeLost(version) {
 			continue
 		}
 		isNamed := slices.ContainsFunc(output.Failures, func(failure struct{ Path string }) bool {

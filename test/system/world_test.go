@@ -76,7 +76,9 @@ type world struct {
 	guestIDs   map[fact]string
 	// mayHaveLostStripes is set by the restore of a backup whose stripes may have been deleted since.
 	mayHaveLostStripes bool
-	startsAtVersion3   bool
+	// restoredContents has each content that existed at such a restore. No later one can be in a lost stripe.
+	restoredContents map[string]bool
+	startsAtVersion3 bool
 	// costs has the last run of each command that had no fault.
 	costs     map[string]cost
 	lastID    int
@@ -109,7 +111,7 @@ func runWorld(t *testing.T, startsAtVersion3 bool, test func(*world)) {
 			Federation: federation, history: newHistory(), t: t, state: state{}, random: rand.New(rand.NewPCG(0, 0)), startTime: time.Now(),
 			trees: map[string]tree{}, pastVersions: map[fileVersion]bool{}, regions: map[string][]string{},
 			costs: map[string]cost{}, lastMoveIDs: map[string]int{}, renewalIDs: map[string]int{}, guestLinks: map[fact]guestLink{}, guestIDs: map[fact]string{},
-			startsAtVersion3: startsAtVersion3,
+			restoredContents: map[string]bool{}, startsAtVersion3: startsAtVersion3,
 		}
 		for index, site := range topology.Sites {
 			if w.regions[site.Name] = site.Regions; index >= len(owners) {
