@@ -53,3 +53,35 @@ changes of `741b1d0c`, `463cb3f5` and `e9e6c974`, without running them. It agree
 | `make test`, the slots, process groups and `nice` | Every package still runs, and a failure of either half fails the target. The [lower load](test-load.md) is no test's workload |
 | 52 scripts deleted from `test/knownissues` | Each has an entry with a change of the code and a Go test that exists. The reader did not run them again. The entries of the console's selection and of full proxies state a remaining limit |
 | docs/promises.md | One row changed, and promises more: a deleted tag's symbolic links |
+
+## From 359f116d to 572c61b2
+
+Another model read these changes, which it had not written.
+
+| Change | Verdict |
+|---|---|
+| The model counts unverified and unstable copies as kept | **Weaker, and restored.** A successful protect could leave an unstable copy, or an unverified one with `--region` or after a restore. Each must now be durable |
+| `TestSavedFilesSurviveTwoLossesBesidesAStoreThatFailedBeforeTheExit` | Weaker alone, since it repeats a protect. With its twin in virtual time, [above](#weaker-and-replaced), as strict |
+| The other tests of verification and of refused releases | Stricter: they compare the whole state of a copy, and an unfinished protect's must not be `durable` |
+| `test/regions/limit_linux_test.go` | Renamed to `unreadable_linux_test.go`, and stricter: the save outside the region is refused |
+| Removed disks in `internal/state/repair` | They assert the opposite result of a fixed limit, as exactly, and also the warning and the case without margin |
+| `TestJobEndsAsItsProtectWouldHave` | A refused region now fails before the job starts. A job that exceeds the pledges keeps the check of exit code 6 from `job wait` |
+| The jobs of projects | Stricter: a cancelled job may add no unverified copy either, and a failed job stays failed |
+| The model's deletion of projects | Stricter: a frozen one is refused without `--allow-frozen` |
+| The model's guests | Stricter for a transferred project. After a restore or an upgrade either result passes, only for such a project's managers |
+| `fixture_test.go` | The same assertions, and more for version 4. Sizes are not padded for a fixture that has recorded padded ones |
+| `scenario_order.go` | As strict: an unverified copy, which no longer counts as `durable`, is a value that neither command may leave |
+| The claims of a project's protect, the targets of a restore, the mirror's state | The same assertions through new helpers or types, and new cases |
+| The unordered methods | Two read, and `AdmitDownload` changes only a queue in memory |
+
+## Accepted results that were questioned
+
+| Test | Verdict |
+|---|---|
+| An overtaken fetch may exit 5 (`0787d890`) | Right. In 16 such exits the fetch had ended before the update returned, or 0.4 ms later, which is less than a round trip. Holding the replies of all sites, to force exit code 0, made the test exceed 170 s, so the result is still not forced |
+| The founder is restarted in a loop (`e3921566`) | As strict: it exits by design, and only exit code 4 is repeated |
+| Margin on returning disks (`34e9336b`) | It is compared with the files on the disks. The interleaving is not forced |
+| The rate is sampled for 6 s (`e501995f`) | The bounds are the same, but a dip of 2 s weighs a third as much |
+| An agent of 6960906 may fail a protect (`bbe73406`) | Only that release, and only with that message |
+| `TestAuditSurvivesRestartAndNamesUnreachableSites` | It assumed that no client fails over from a slow core. It now repeats the fetch until the records name the expected sites, and every attempt must have both. The later assertions are the same. Not yet read by another |
+| The model's protect of a suspended project | It may exit 0 if the project is empty, which seed 6 reaches. Not yet read by another |

@@ -10,4 +10,4 @@
 
 **Cost.** Each can wait 5 minutes while the log advances.
 
-**Test.** The tests of `CallBehindBacklog` cover the wait. No test puts these callers behind a backlog.
+**Test.** `TestCommitOutlastsItsTimeoutOnlyBehindAnAdvancingLog` covers the wait. No test puts these callers behind a backlog.

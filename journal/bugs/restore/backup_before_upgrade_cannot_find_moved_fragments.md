@@ -19,5 +19,5 @@ is activated without waiting.
 
 **Cost.** A federation that had not reached the supported version still waits until the dead sites are declared lost.
 
-**Tests.** `TestRestoreTakesRestrictionsFromCachedDirectories`,
+**Tests.** `TestRestoreTakesRestrictionsFromCachedRegistries`,
 `test/reproductions/hang/backup_before_upgrade_cannot_find_moved_fragments.py`.

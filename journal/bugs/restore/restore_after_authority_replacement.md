@@ -15,5 +15,5 @@ replacement fails, because `site approve` needs a majority. A second restore at 
 
 **Fix.** Authorities and addresses come from the newest [cached directory](../../decisions/restore-witnesses.md).
 
-**Tests.** `TestRestoreTakesRestrictionsFromCachedDirectories`,
+**Tests.** `TestRestoreTakesRestrictionsFromCachedRegistries`,
 `test/reproductions/hang/restore_after_authority_replacement.py`.

@@ -12,3 +12,6 @@ directory of another history undoes no departure, since it may stem from an earl
 its window and its leave; only its loss ends, because it is the only voter.
 
 **Tests.** `TestRestoreKeepsLaterPlansOfSitesAndTheirEnd`, `test/reproductions/placement/restore_drops_plans_of_sites.py`.
+
+**Since [a restore selects whole groups](../../decisions/restore-selection.md)**, that fix and its test are gone. `TestRestoreKeepsPlansOfSitesAndTheirEnd` and
+`TestPlansAndLimitsOfSitesThatFollowTheBackupAreRestored` cover the plans of a surviving replica.

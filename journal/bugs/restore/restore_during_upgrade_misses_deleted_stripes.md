@@ -12,3 +12,6 @@ was current. Their gateways report no entries, so a stale replica counted as cur
 
 **Tests.** `TestReplicaIsCurrentOnlyIfEveryMajorityHasAWitness`, and
 `test/reproductions/loss/restore_during_upgrade_misses_deleted_stripes.py`.
+
+**Since [a restore selects whole groups](../../decisions/restore-selection.md)**, that fix and its test are gone. `TestReplicaOfASiteThatWasAwayIsRefused` and
+`TestReplicaThatWasCutFromTheDurabilityLeaderIsRefusedOrCurrent` cover a stale replica, without mixed releases.

@@ -14,5 +14,5 @@ resets its core.
 **Fix.** It merges expulsions, departures and node revocations from every later [cached
 directory](../../decisions/restore-witnesses.md).
 
-**Tests.** `TestRestoreTakesRestrictionsFromCachedDirectories`,
+**Tests.** `TestRestoreTakesRestrictionsFromCachedRegistries`,
 `test/reproductions/access/restore_readmits_expelled_site.py`.

@@ -13,5 +13,5 @@ new history, and stores the result in its record.
 
 **Cost.** The name of such a collection is free after the restore; the new owner does not get it.
 
-**Tests.** `TestLostCollectionIsRegisteredAgainUnlessTheDirectoryListsALaterChange`, and
+**Tests.** `TestLostCollectionIsRegisteredAgainUnlessTheRegistryListsALaterChange`, and
 `test/reproductions/access/restore_republishes_later_collection.py`, also with `--running`.

@@ -11,3 +11,5 @@
 
 **Tests.** `TestRestoreUnderVersion1DropsAnItemWithoutATombstone`, and
 `test/reproductions/other/restore_under_version_1_breaks_listing.py`.
+
+**Since [a restore selects whole groups](../../decisions/restore-selection.md)**, that fix and its test are gone. A restore no longer drops items, so nothing is left to test.

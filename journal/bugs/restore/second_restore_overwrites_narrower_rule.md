@@ -11,3 +11,5 @@ valley`. The first backup was then restored, and the next `protect` saved outsid
 
 **Tests.** `TestRestoreKeepsARuleThatIsNarrowerThanThatOfAnotherHistory`,
 `test/reproductions/placement/second_restore_overwrites_narrower_rule.py`.
+
+**Since [a restore selects whole groups](../../decisions/restore-selection.md)**, that fix and its test are gone. The agent's record now repeats the rules. `TestSecondRestoreKeepsTheNarrowerRegionOfItsBackup` has this history.

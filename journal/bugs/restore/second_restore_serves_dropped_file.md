@@ -18,3 +18,6 @@ mirrored. If the later project has another owner, it only drops.
 
 **Tests.** `TestSecondRestoreComparesWhatAnotherHistoryMirrored`,
 `test/reproductions/access/second_restore_serves_dropped_file.py`.
+
+**Since [a restore selects whole groups](../../decisions/restore-selection.md)**, that fix and its test are gone. The suspension keeps such a file from the
+project until its owner confirms it: `TestNewerBackupAfterAnOlderOneSharesNothingByDefault`.

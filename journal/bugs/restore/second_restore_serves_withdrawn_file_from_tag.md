@@ -18,3 +18,6 @@ carried over, since the restored one may have other files.
 
 **Tests.** `TestSecondRestoreKeepsARemovalFromAnotherHistory`,
 `test/reproductions/access/second_restore_serves_withdrawn_file_from_tag.py`.
+
+**Since [a restore selects whole groups](../../decisions/restore-selection.md)**, that fix and its test are gone. The suspension keeps such a file from the
+project until its owner confirms it: `TestNewerBackupAfterAnOlderOneSharesNothingByDefault`.

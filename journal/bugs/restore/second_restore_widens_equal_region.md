@@ -11,3 +11,5 @@ replica's history never had the backup's registration.
 **Fix.** That preference applies only within the backup's history. Another history's region must be narrower.
 
 **Test.** `TestRestoreIgnoresAnEqualRegionOfAnotherHistory`.
+
+**Since [a restore selects whole groups](../../decisions/restore-selection.md)**, that fix and its test are gone. The agent's record now repeats the rules. `TestSecondRestoreKeepsTheNarrowerRegionOfItsBackup` has this history.

@@ -11,3 +11,5 @@ project's owner read a file that another contributor had withdrawn.
 withdrawal for each index. They now keep each distinct one.
 
 **Tests.** `TestUncommittedEntryAtItsIndexDoesNotHideASealedWithdrawal`, and the script `uncommitted_entry_shares_index_of_withdrawal`.
+
+**Since [a restore selects whole groups](../../decisions/restore-selection.md)**, that fix and its test are gone. `TestUncommittedCommandsOfADeposedLeaderHideNoRestriction` has this history.

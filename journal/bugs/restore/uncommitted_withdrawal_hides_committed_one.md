@@ -13,3 +13,5 @@ its uncommitted removal, and was skipped.
 An uncommitted change with [the withdrawal's log index](uncommitted_entry_shares_index_of_withdrawal.md) needed another fix.
 
 **Tests.** `TestUncommittedWithdrawalDoesNotHideASealedOne`, `test/reproductions/access/uncommitted_withdrawal_hides_committed_one.py`.
+
+**Since [a restore selects whole groups](../../decisions/restore-selection.md)**, that fix and its test are gone. `TestUncommittedCommandsOfADeposedLeaderHideNoRestriction` has this history.

@@ -16,5 +16,5 @@ authority offers its directory to every absent site. The receiver's checks are u
 
 **Limit.** Lists are collected only once an absence has been noticed, so an authority that was replaced before that has left none.
 
-**Tests.** `TestAbsentSiteGetsTheDirectoryAfterEveryAuthorityIsReplaced`,
+**Tests.** `TestAbsentSiteGetsTheRegistryAfterEveryAuthorityIsReplaced`,
 `test/reproductions/hang/site_never_rejoins_after_authority_replacements.py`. The script also held, in one run, with two replacements at each site.

@@ -10,5 +10,5 @@ change the directory, any user could restart that wait.
 
 **Fix.** The wait restarts only once `durability` has the directory that began it.
 
-**Tests.** `TestFrequentDirectoryChangesDoNotExtendTheWaitForTheLeader`, and
+**Tests.** `TestFrequentRegistryChangesDoNotExtendTheWaitForTheLeader`, and
 `test/reproductions/hang/unpublish_loop_postpones_repair.py`.
