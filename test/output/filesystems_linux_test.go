@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/fedstore/fedstore/internal/dev/disktest"
 	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
@@ -27,7 +28,7 @@ func mountFUSE(t *testing.T, fileSystem fuse.RawFileSystem) (mountPoint string) 
 	mountPoint = t.TempDir()
 	server, err := fuse.NewServer(fileSystem, mountPoint, &fuse.MountOptions{DirectMount: true, DisableXAttrs: true})
 	if err != nil {
-		t.Skipf("mount FUSE: %v", err)
+		disktest.SkipOutsideCI(t, "mount FUSE: %v", err)
 	}
 	go server.Serve()
 	require.NoError(t, server.WaitMount())

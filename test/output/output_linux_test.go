@@ -23,6 +23,7 @@ import (
 
 	"github.com/fedstore/fedstore/client"
 	"github.com/fedstore/fedstore/internal/dev/bench/dataset"
+	"github.com/fedstore/fedstore/internal/dev/disktest"
 	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
@@ -221,7 +222,7 @@ func testFailedSync(t *testing.T, s *session) {
 func testFullDestination(t *testing.T, s *session) {
 	output := t.TempDir()
 	if err := syscall.Mount("tmpfs", output, "tmpfs", 0, "size=1m"); err != nil {
-		t.Skipf("mount tmpfs: %v", err)
+		disktest.SkipOutsideCI(t, "mount tmpfs: %v", err)
 	}
 	defer func() { require.NoError(t, syscall.Unmount(output, 0)) }()
 	s.shareFiles(generateFiles(600, 3<<20))

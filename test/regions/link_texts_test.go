@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/dev/disktest"
 )
 
 // deleteStatCache makes the owner's agent forget the texts that links no longer have.
@@ -43,7 +45,7 @@ func testLinkOnMissingMount(f fixture) {
 	mountPoint := filepath.Join(directory, "n")
 	require.NoError(f, os.Mkdir(mountPoint, 0o755))
 	if err := syscall.Mount("none", mountPoint, "tmpfs", 0, ""); err != nil {
-		f.Skipf("mounting is not permitted: %v", err)
+		disktest.SkipOutsideCI(f, "mounting is not permitted: %v", err)
 	}
 	defer func() { _ = syscall.Unmount(mountPoint, syscall.MNT_DETACH) }()
 	f.publishFiles("unmounted", "n/a/b/c")

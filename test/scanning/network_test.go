@@ -13,13 +13,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/fedstore/fedstore/internal/dev/disktest"
 	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
 func TestNetworkFileSystems(t *testing.T) {
 	if err := unix.Access("/dev/fuse", unix.R_OK|unix.W_OK); err != nil {
-		t.Skipf("FUSE is unavailable: %v", err)
+		disktest.SkipOutsideCI(t, "FUSE is unavailable: %v", err)
 	}
 	if !simtest.RunInMountNamespace(t) {
 		return

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/dev/disktest"
 )
 
 func TestEmptyRootAfterAnUnpublishNeedsConfirmation(t *testing.T) {
@@ -33,7 +35,7 @@ func TestArchivedFilesBeneathAMissingMountStayInTheSnapshot(t *testing.T) {
 		mountPoint := filepath.Join(f.root, "disk")
 		require.NoError(t, os.Mkdir(mountPoint, 0o755))
 		if err := syscall.Mount("none", mountPoint, "tmpfs", 0, ""); err != nil {
-			t.Skipf("mounting is not permitted: %v", err)
+			disktest.SkipOutsideCI(t, "mounting is not permitted: %v", err)
 		}
 		defer func() { _ = syscall.Unmount(mountPoint, syscall.MNT_DETACH) }()
 		f.writeFile("disk/2025/frame", []byte("archived"))

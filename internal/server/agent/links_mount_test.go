@@ -17,12 +17,13 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/dev/disktest"
 )
 
 func mountTmpfs(t *testing.T, path string) (unmount func()) {
 	require.NoError(t, os.MkdirAll(path, 0o755))
 	if err := syscall.Mount("none", path, "tmpfs", 0, ""); err != nil {
-		t.Skipf("mounting is not permitted: %v", err)
+		disktest.SkipOutsideCI(t, "mounting is not permitted: %v", err)
 	}
 	t.Cleanup(func() { _ = syscall.Unmount(path, syscall.MNT_DETACH) })
 	return func() { require.NoError(t, syscall.Unmount(path, syscall.MNT_DETACH)) }
@@ -89,7 +90,7 @@ func TestCancelledScanOfAHungMountBlocksNoOtherPath(t *testing.T) {
 		err = syscall.Mount("remote", f.root+"/a", "fuse", 0, options)
 	}
 	if err != nil {
-		t.Skipf("FUSE is unavailable: %v", err)
+		disktest.SkipOutsideCI(t, "FUSE is unavailable: %v", err)
 	}
 	defer func() { _ = syscall.Unmount(f.root+"/a", syscall.MNT_DETACH) }()
 	scanPath := func(path string, timeout time.Duration) error {

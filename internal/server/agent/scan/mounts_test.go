@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/dev/disktest"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/statcache"
 )
@@ -21,7 +22,7 @@ import (
 func mountFileSystem(t *testing.T, source, target, fileSystemType string, flags uintptr) (unmount func()) {
 	require.NoError(t, os.MkdirAll(target, 0o755))
 	if err := syscall.Mount(source, target, fileSystemType, flags, ""); err != nil {
-		t.Skipf("mounting is not permitted: %v", err)
+		disktest.SkipOutsideCI(t, "mounting is not permitted: %v", err)
 	}
 	t.Cleanup(func() { _ = syscall.Unmount(target, syscall.MNT_DETACH) })
 	return func() { require.NoError(t, syscall.Unmount(target, syscall.MNT_DETACH)) }
@@ -136,7 +137,7 @@ func mountDeadFUSE(t *testing.T, path string, userID int) {
 		err = errors.Join(syscall.Mount("remote", path, "fuse", 0, options), device.Close())
 	}
 	if err != nil {
-		t.Skipf("FUSE is unavailable: %v", err)
+		disktest.SkipOutsideCI(t, "FUSE is unavailable: %v", err)
 	}
 	t.Cleanup(func() { _ = syscall.Unmount(path, syscall.MNT_DETACH) })
 }

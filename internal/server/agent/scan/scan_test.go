@@ -28,6 +28,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
+	"github.com/fedstore/fedstore/internal/dev/disktest"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/statcache"
@@ -454,7 +455,7 @@ func TestUnmountDeletesNothing(t *testing.T) {
 	f := newFixture(t, "kept")
 	require.NoError(t, os.Mkdir(f.getPath("mount"), 0o755))
 	if err := syscall.Mount("none", f.getPath("mount"), "tmpfs", 0, ""); err != nil {
-		t.Skipf("mounting is not permitted: %v", err)
+		disktest.SkipOutsideCI(t, "mounting is not permitted: %v", err)
 	}
 	t.Cleanup(func() { _ = syscall.Unmount(f.getPath("mount"), syscall.MNT_DETACH) })
 	require.NoError(t, os.WriteFile(f.getPath("mount/file"), nil, 0o644))

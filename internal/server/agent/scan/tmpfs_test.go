@@ -12,13 +12,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/dev/disktest"
 )
 
 func TestMappedFileOnTmpfsIsStableOnlyIfItsContentStays(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	if err := syscall.Mount("tmpfs", f.root, "tmpfs", 0, ""); err != nil {
-		t.Skipf("mounting is not permitted: %v", err)
+		disktest.SkipOutsideCI(t, "mounting is not permitted: %v", err)
 	}
 	t.Cleanup(func() { _ = syscall.Unmount(f.root, syscall.MNT_DETACH) })
 	mappings := map[string][]byte{}

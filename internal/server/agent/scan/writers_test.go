@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/dev/disktest"
 )
 
 func newProtectJob() Job { return Job{Captures: NewCaptures(NewCaptureBudget(nil), nil, nil)} }
@@ -58,7 +59,7 @@ func TestCaptureOfAMappedFileOnOverlayfsIsUnstable(t *testing.T) {
 	f := newFixture(t)
 	options := fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s", t.TempDir(), t.TempDir(), t.TempDir())
 	if err := syscall.Mount("overlay", f.root, "overlay", 0, options); err != nil {
-		t.Skipf("mounting is not permitted: %v", err)
+		disktest.SkipOutsideCI(t, "mounting is not permitted: %v", err)
 	}
 	t.Cleanup(func() { _ = syscall.Unmount(f.root, syscall.MNT_DETACH) })
 	f.writeFile("mapped", 1, 10)

@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/fedstore/fedstore/internal/dev/disktest"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 )
@@ -133,7 +134,7 @@ func TestWriteOnAFileSystemWithoutCtimeIsFound(t *testing.T) {
 		},
 	})
 	if err != nil {
-		t.Skipf("FUSE is unavailable: %v", err)
+		disktest.SkipOutsideCI(t, "FUSE is unavailable: %v", err)
 	}
 	t.Cleanup(func() { assert.NoError(t, server.Unmount()) })
 	require.NoError(t, f.runScan(Job{}))
@@ -146,7 +147,7 @@ func TestSecondWriteThroughAMappingOnOverlayfsIsFound(t *testing.T) {
 	f := newFixture(t)
 	options := fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s", t.TempDir(), t.TempDir(), t.TempDir())
 	if err := syscall.Mount("overlay", f.root, "overlay", 0, options); err != nil {
-		t.Skipf("mounting is not permitted: %v", err)
+		disktest.SkipOutsideCI(t, "mounting is not permitted: %v", err)
 	}
 	t.Cleanup(func() { _ = syscall.Unmount(f.root, syscall.MNT_DETACH) })
 	f.writeFile("mapped", 1, 10)
@@ -172,7 +173,7 @@ func TestScanWaitsForALeaseToBeReleased(t *testing.T) {
 	_, err = unix.FcntlInt(holder.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
 	context.AfterFunc(breakRequested, func() { _ = holder.Close() })
 	if err != nil {
-		t.Skipf("leases are unavailable: %v", err)
+		disktest.SkipOutsideCI(t, "leases are unavailable: %v", err)
 	}
 	require.NoError(t, f.runScan(Job{}))
 	require.Empty(t, f.failures)
