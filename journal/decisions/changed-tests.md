@@ -78,7 +78,7 @@ Another model read these changes, which it had not written.
 
 | Test | Verdict |
 |---|---|
-| An overtaken fetch may exit 5 (`0787d890`) | Right. In 16 such exits the fetch had ended before the update returned, or 0.4 ms later, which is less than a round trip. Holding the replies of all sites, to force exit code 0, made the test exceed 170 s, so the result is still not forced |
+| An overtaken fetch may exit 5 (`0787d890`) | Right. In 16 such exits the fetch had ended before the update returned, or 0.4 ms later, which is less than a round trip. Holding the replies of all sites in `runWithHeldReplies` may force exit code 0. That passed two runs, too few to adopt it |
 | The founder is restarted in a loop (`e3921566`) | As strict: it exits by design, and only exit code 4 is repeated |
 | Margin on returning disks (`34e9336b`) | It is compared with the files on the disks. The interleaving is not forced |
 | The rate is sampled for 6 s (`e501995f`) | The bounds are the same, but a dip of 2 s weighs a third as much |
