@@ -44,13 +44,24 @@ func GetJob(reader kv.Reader, collectionID, jobID uint64) (*pb.Job, error) {
 	return job, err
 }
 
-// ScanJobs visits the jobs of a collection, or of all if collectionID is 0, in ascending order.
-func ScanJobs(reader kv.Reader, collectionID uint64, visit func(*pb.Job) error) error {
-	prefix := keyspace.EncodeKey(keyspace.PrefixJob, kindJob, collectionID)
-	if collectionID == 0 {
-		prefix = keyspace.EncodeKey(keyspace.PrefixJob, kindJob)
+// ListLastJobKeys returns the key of each collection's newest job, in ascending order. It reads one key for each collection.
+func ListLastJobKeys(reader kv.Reader) (keys []*pb.JobKey, _ error) {
+	prefix := keyspace.EncodeKey(keyspace.PrefixJob, kindJob)
+	iterator, err := reader.NewIterator(prefix, kv.GetPrefixEnd(prefix))
+	if err != nil {
+		return nil, err
 	}
-	return kv.ScanPrefix(reader, prefix, func(_, value []byte) error {
+	for isValid := iterator.Last(); isValid; {
+		key := &pb.JobKey{CollectionId: keyspace.DecodeNumber(iterator.Key(), 1), JobId: keyspace.DecodeNumber(iterator.Key(), 2)}
+		keys, isValid = append(keys, key), iterator.SeekLT(encodeJobKey(key.CollectionId, 0))
+	}
+	slices.Reverse(keys)
+	return keys, iterator.Close()
+}
+
+// ScanJobs visits the jobs of a collection in ascending order.
+func ScanJobs(reader kv.Reader, collectionID uint64, visit func(*pb.Job) error) error {
+	return kv.ScanPrefix(reader, keyspace.EncodeKey(keyspace.PrefixJob, kindJob, collectionID), func(_, value []byte) error {
 		job := &pb.Job{}
 		if err := proto.Unmarshal(value, job); err != nil {
 			return err

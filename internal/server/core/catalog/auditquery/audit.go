@@ -1,6 +1,8 @@
 package auditquery
 
 import (
+	"cmp"
+	"container/heap"
 	"context"
 	"fmt"
 	"slices"
@@ -65,16 +67,25 @@ func RunRepairs(ctx context.Context, core *view.Core) {
 	}
 }
 
+// skippedRecordBatchCount is the number of records that a scan skips between two reports of its progress.
+const skippedRecordBatchCount = 1024
+
 // scanLocalReads visits this site's records of reads through a name. For a collection they include
 // reads of its files through projects, without the paths of other collections.
-func scanLocalReads(core *view.Core, message *pb.ReadAuditRequest, visit func(*pb.AuditRecord) error) error {
+func scanLocalReads(
+	ctx context.Context, core *view.Core, message *pb.ReadAuditRequest, visit func(*pb.AuditRecord) error, reportProgress func() error,
+) error {
+	skippedCount := 0
 	return core.AuditLog.Scan(message.SinceNs, func(record *pb.AuditRecord) error {
 		isSelected := record.Name == message.Name || keepCollectionPaths(record, message.Name)
 		if message.SelectsStages {
 			isSelected = record.StageId != 0
 		}
 		if isSelected && keepOverlappingPaths(record, message) {
-			return visit(record)
+			return cmp.Or(ctx.Err(), visit(record))
+		}
+		if skippedCount++; skippedCount%skippedRecordBatchCount == 0 {
+			return cmp.Or(ctx.Err(), reportProgress())
 		}
 		return nil
 	})
@@ -144,14 +155,16 @@ func (s *Service) ReadSiteAudit(message *pb.ReadAuditRequest, stream grpc.Server
 		return err
 	}
 	pager := newAuditPager(stream.Send)
-	scanErr := scanLocalReads(s.core, message, pager.addRecord)
+	scanErr := scanLocalReads(stream.Context(), s.core, message, pager.addRecord, pager.sendIfDue)
 	if err := stream.Send(pager.page); err != nil {
 		return err
 	}
 	return scanErr
 }
 
-func scanRemoteReads(ctx context.Context, core *view.Core, site *pb.Site, message *pb.ReadAuditRequest, visit func(*pb.AuditRecord) error) error {
+func scanRemoteReads(
+	ctx context.Context, core *view.Core, site *pb.Site, message *pb.ReadAuditRequest, visit func(*pb.AuditRecord) error, reportProgress func() error,
+) error {
 	if site.State == pb.SiteState_SITE_STATE_LOST {
 		if site.StateSinceNs+int64(identity.MaxClockSkew) < message.SinceNs {
 			return nil // A lost site authorizes no reads.
@@ -177,7 +190,7 @@ func scanRemoteReads(ctx context.Context, core *view.Core, site *pb.Site, messag
 				return err
 			}
 		}
-		return nil
+		return reportProgress()
 	})
 }
 
@@ -190,6 +203,8 @@ type auditSource struct {
 	err error
 	// head is the next record, or nil at the end.
 	head *pb.AuditRecord
+	// index orders the records of equal times.
+	index int
 }
 
 func startAuditSource(ctx context.Context, site string, scan func(visit func(*pb.AuditRecord) error) error) *auditSource {
@@ -270,7 +285,7 @@ func readAudit(ctx context.Context, r *view.Request, message *pb.ReadAuditReques
 		}
 	}
 	siteMessage := &pb.ReadAuditRequest{Name: message.Name, SinceNs: message.SinceNs, Path: message.Path}
-	sources, err := mergeAuditLogs(ctx, r.Core, historyIDs, siteMessage, func(record *pb.AuditRecord) error {
+	sources, err := mergeAuditLogs(ctx, r.Core, historyIDs, siteMessage, pager.sendIfDue, func(record *pb.AuditRecord) error {
 		removals, err := filter.listTargetRemovals(record, pager.sendIfDue)
 		if err != nil {
 			return err
@@ -311,13 +326,21 @@ func readAudit(ctx context.Context, r *view.Request, message *pb.ReadAuditReques
 }
 
 // mergeAuditLogs visits, in time order, the histories with historyIDs and the logs of all sites. The
-// sources that it returns have ended.
+// sources that it returns have ended. It calls reportProgress while it waits and a site skips records.
 func mergeAuditLogs(
-	ctx context.Context, core *view.Core, historyIDs []uint64, message *pb.ReadAuditRequest, visit func(*pb.AuditRecord) error,
+	ctx context.Context, core *view.Core, historyIDs []uint64, message *pb.ReadAuditRequest,
+	reportProgress func() error, visit func(*pb.AuditRecord) error,
 ) ([]*auditSource, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	sources := startAuditSources(ctx, core, historyIDs, message)
-	err := mergeAuditSources(sources, visit)
+	progress := make(chan struct{}, 1)
+	sources := startAuditSources(ctx, core, historyIDs, message, func() error {
+		select {
+		case progress <- struct{}{}:
+		default:
+		}
+		return nil
+	})
+	err := cmp.Or(mergeAuditSources(sources, progress, reportProgress, visit), ctx.Err())
 	cancel()
 	for _, source := range sources {
 		for range source.records {
@@ -336,7 +359,9 @@ func scanHistory(core *view.Core, id uint64, message *pb.ReadAuditRequest, visit
 	})
 }
 
-func startAuditSources(ctx context.Context, core *view.Core, historyIDs []uint64, message *pb.ReadAuditRequest) (sources []*auditSource) {
+func startAuditSources(
+	ctx context.Context, core *view.Core, historyIDs []uint64, message *pb.ReadAuditRequest, reportProgress func() error,
+) (sources []*auditSource) {
 	for _, id := range historyIDs {
 		sources = append(sources, startAuditSource(ctx, "", func(visit func(*pb.AuditRecord) error) error {
 			return scanHistory(core, id, message, visit)
@@ -345,31 +370,65 @@ func startAuditSources(ctx context.Context, core *view.Core, historyIDs []uint64
 	for _, site := range core.Runtime.Trust.GetRegistry().GetSites() {
 		sources = append(sources, startAuditSource(ctx, site.Name, func(visit func(*pb.AuditRecord) error) error {
 			if site.Name == core.Runtime.Principal.Site {
-				return scanLocalReads(core, message, visit)
+				return scanLocalReads(ctx, core, message, visit, reportProgress)
 			}
-			return scanRemoteReads(ctx, core, site, message, visit)
+			return scanRemoteReads(ctx, core, site, message, visit, reportProgress)
 		}))
 	}
 	return sources
 }
 
-func mergeAuditSources(sources []*auditSource, visit func(*pb.AuditRecord) error) error {
-	for _, source := range sources {
-		source.head = <-source.records
-	}
+// receiveHead waits for the next record, and calls reportProgress for each signal on progress meanwhile.
+func (s *auditSource) receiveHead(progress <-chan struct{}, reportProgress func() error) error {
 	for {
-		var earliest *auditSource
-		for _, source := range sources {
-			if source.head != nil && (earliest == nil || source.head.TimeNs < earliest.head.TimeNs) {
-				earliest = source
+		select {
+		case s.head = <-s.records:
+			return nil
+		case <-progress:
+			if err := reportProgress(); err != nil {
+				return err
 			}
 		}
-		if earliest == nil {
-			return nil
+	}
+}
+
+// sourceHeap has the sources that have not ended, by the time of their heads and then by their indexes.
+type sourceHeap []*auditSource
+
+func (h sourceHeap) Len() int      { return len(h) }
+func (h sourceHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h sourceHeap) Less(i, j int) bool {
+	return cmp.Or(cmp.Compare(h[i].head.TimeNs, h[j].head.TimeNs), cmp.Compare(h[i].index, h[j].index)) < 0
+}
+func (h *sourceHeap) Push(source any) { *h = append(*h, source.(*auditSource)) }
+func (h *sourceHeap) Pop() (source any) {
+	source, *h = (*h)[len(*h)-1], (*h)[:len(*h)-1]
+	return source
+}
+
+func mergeAuditSources(sources []*auditSource, progress <-chan struct{}, reportProgress func() error, visit func(*pb.AuditRecord) error) error {
+	var pending sourceHeap
+	advanceSource := func(source *auditSource) error {
+		err := source.receiveHead(progress, reportProgress)
+		if err == nil && source.head != nil {
+			heap.Push(&pending, source)
 		}
+		return err
+	}
+	for index, source := range sources {
+		source.index = index
+		if err := advanceSource(source); err != nil {
+			return err
+		}
+	}
+	for len(pending) > 0 {
+		earliest := heap.Pop(&pending).(*auditSource)
 		if err := visit(earliest.head); err != nil {
 			return err
 		}
-		earliest.head = <-earliest.records
+		if err := advanceSource(earliest); err != nil {
+			return err
+		}
 	}
+	return nil
 }

@@ -144,7 +144,7 @@ func (f *auditFilter) loadChanges(ctx context.Context, reportProgress func() err
 		return nil
 	}
 	message := &pb.ReadAuditRequest{Name: f.resolved.Name, Path: f.path, SelectsStages: true}
-	sources, err := mergeAuditLogs(ctx, f.Core, nil, message, func(record *pb.AuditRecord) error {
+	sources, err := mergeAuditLogs(ctx, f.Core, nil, message, reportProgress, func(record *pb.AuditRecord) error {
 		if change := undecided[record.StageId]; change != nil {
 			change.isUnrelated = !f.hasOverlappingPath(record)
 			if !change.isUnrelated {

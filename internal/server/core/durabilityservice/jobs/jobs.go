@@ -43,6 +43,7 @@ type service struct {
 	site    string
 	replica *local.Replica
 	callers *callers.Authorizer
+	finder  jobFinder
 }
 
 // Register makes runtime serve pb.JobsServer, and export the states of its site's jobs.
@@ -235,19 +236,18 @@ func (s *service) CancelJob(ctx context.Context, request *pb.CancelJobRequest) (
 
 // newVisibilityCheck returns which jobs the caller may list: a user those that they or their managers created, and an
 // agent those of its collections.
-func (s *service) newVisibilityCheck(ctx context.Context) (func(*pb.JobStatus, *pb.Collection) bool, error) {
+func (s *service) newVisibilityCheck(ctx context.Context) (jobFilter, error) {
 	caller, err := transport.RequirePeer(ctx, principal.RoleUser, principal.RoleAgent)
 	if err != nil {
 		return nil, err
 	}
 	if caller.Role == principal.RoleAgent {
 		publisher, err := s.callers.RequireUnconfirmedPublisher(ctx)
-		return func(_ *pb.JobStatus, collection *pb.Collection) bool {
+		return func(_ *pb.Job, collection *pb.Collection) bool {
 			return collection.PublisherId == publisher.Id && collection.Owner == publisher.Owner
 		}, err
 	}
-	return func(status *pb.JobStatus, collection *pb.Collection) bool {
-			job := status.Job
+	return func(job *pb.Job, collection *pb.Collection) bool {
 			return jobstate.GetCreator(job) == caller.GetAddress() ||
 				collection.Owner == caller.GetAddress() && collection.TransferCount == job.TransferCount
 		},
@@ -256,7 +256,7 @@ func (s *service) newVisibilityCheck(ctx context.Context) (func(*pb.JobStatus, *
 
 func (s *service) ListJobs(request *pb.ListJobsRequest, stream grpc.ServerStreamingServer[pb.JobStatus]) error {
 	ctx := stream.Context()
-	_, err := transport.RequirePeer(ctx, principal.RoleUser, principal.RoleAgent)
+	caller, err := transport.RequirePeer(ctx, principal.RoleUser, principal.RoleAgent)
 	if err == nil && request.MinLogIndex == 0 {
 		err = s.replica.WaitLinearizable(ctx, raftgroup.Access, raftgroup.Durability)
 	} else if err == nil {
@@ -269,22 +269,21 @@ func (s *service) ListJobs(request *pb.ListJobsRequest, stream grpc.ServerStream
 	if err != nil {
 		return err
 	}
-	collectionIDs := request.JobCollectionIds
-	if len(collectionIDs) == 0 {
-		collectionIDs = []uint64{0}
-	}
 	var statuses []*pb.JobStatus // No iterator stays open while the caller is slow.
-	for _, collectionID := range collectionIDs {
-		err := s.scanStatuses(collectionID, func(status *pb.JobStatus, collection *pb.Collection) {
-			if (request.JobId == 0 || status.Job.Id == request.JobId) && isVisible(status, collection) {
+	err = s.scanStatuses(ctx, request, isVisible, func(collection *pb.Collection, found []*pb.JobStatus) {
+		for _, status := range found {
+			if isVisible(status.Job, collection) {
 				statuses = append(statuses, status)
 			}
-		})
-		if err != nil {
-			return err
 		}
+	})
+	if err != nil {
+		return err
 	}
 	for _, status := range statuses {
+		if caller.Role == principal.RoleAgent {
+			trimFindings(status.Job.LastRun.GetResult())
+		}
 		if err := stream.Send(status); err != nil {
 			return err
 		}
@@ -292,17 +291,30 @@ func (s *service) ListJobs(request *pb.ListJobsRequest, stream grpc.ServerStream
 	return nil
 }
 
-// scanStatuses skips a job whose collection the local replica lacks, as it may after a restore.
-func (s *service) scanStatuses(collectionID uint64, visit func(*pb.JobStatus, *pb.Collection)) error {
-	return jobstate.ScanJobs(s.replica.GetReader(raftgroup.Durability), collectionID, func(job *pb.Job) error {
-		status, collection, err := jobstatus.GetStatus(s.replica.Node, job)
-		if err == nil {
-			visit(status, collection)
-		} else if !errcode.IsRefusal(err) {
-			return err
+// scanStatuses is jobFinder.scanJobs on the local replica, with the status of each job.
+func (s *service) scanStatuses(
+	ctx context.Context, request *pb.ListJobsRequest, isSelected jobFilter, visit func(*pb.Collection, []*pb.JobStatus),
+) error {
+	access, durability := s.replica.GetReader(raftgroup.Access), s.replica.GetReader(raftgroup.Durability)
+	return s.finder.scanJobs(ctx, access, durability, request, isSelected, func(collection *pb.Collection, jobs []*pb.Job) error {
+		var statuses []*pb.JobStatus
+		for _, job := range jobs {
+			if status, err := s.getStatus(job); err == nil {
+				statuses = append(statuses, status)
+			} else if !errcode.IsRefusal(err) {
+				return err
+			}
 		}
+		visit(collection, statuses)
 		return nil
 	})
+}
+
+// trimFindings keeps the first failure of result, which may be nil, and no warning. Only `job wait` shows the others, once their run has ended.
+func trimFindings(result *pb.JobResult) {
+	if progress := result.GetProgress(); progress != nil {
+		progress.Failures, progress.Warnings = progress.Failures[:min(1, len(progress.Failures))], nil
+	}
 }
 
 // requireAgentJob confirms the access group. It logs the end of a fenced job, which frees its slot, and then fails.
@@ -340,14 +352,18 @@ func (s *service) ReportJob(ctx context.Context, report *pb.JobReport) (*pb.JobS
 	if size := proto.Size(report); size > jobstate.MaxReportSize {
 		return nil, errcode.New(errcode.Invalid, "the report has %d bytes; the maximum is %d", size, jobstate.MaxReportSize)
 	}
+	if !report.EndsRun {
+		trimFindings(report.Result)
+	}
 	reported, err := s.proposeCommand(ctx, &pb.JobCommand{CollectionId: report.CollectionId, Command: &pb.JobCommand_ReportJob{ReportJob: report}})
 	if err != nil {
 		return nil, err
 	}
+	trimFindings(reported.Job.LastRun.GetResult())
 	return s.getStatus(reported.Job)
 }
 
-// needsReplacement reports whether status is that of a fenced schedule whose path none of later covers. later ascends by collection.
+// needsReplacement reports whether status is that of a fenced schedule whose path none of later covers. later are of the same collection.
 func needsReplacement(status *pb.JobStatus, later []*pb.JobStatus) bool {
 	options := status.Job.Options
 	if status.State != pb.JobState_JOB_STATE_FENCED || options.IntervalNs == 0 ||
@@ -355,9 +371,6 @@ func needsReplacement(status *pb.JobStatus, later []*pb.JobStatus) bool {
 		return false
 	}
 	for _, other := range later {
-		if other.Job.Options.CollectionId != options.CollectionId {
-			break
-		}
 		if other.Job.Options.IntervalNs != 0 && names.IsWithin(options.Path, other.Job.Options.Path) {
 			return false
 		}
@@ -366,37 +379,36 @@ func needsReplacement(status *pb.JobStatus, later []*pb.JobStatus) bool {
 }
 
 // collectMetrics covers the jobs of the site's users. The core exports them, because a dead agent cannot.
-func (s *service) collectMetrics(_ context.Context, samples node.Samples) error {
+func (s *service) collectMetrics(ctx context.Context, samples node.Samples) error {
 	counts, failingCount := map[pb.JobState]int{}, 0
-	var statuses []*pb.JobStatus
-	collectionNames := map[uint64]string{}
-	err := s.scanStatuses(0, func(status *pb.JobStatus, collection *pb.Collection) {
-		statuses, collectionNames[collection.Id] = append(statuses, status), collection.Name
+	isLocal := func(job *pb.Job, _ *pb.Collection) bool { return job.Creator.GetSite() == s.site }
+	// An earlier collector may have used up the timeout of ctx, as in an outage, which must not hide a failing schedule.
+	err := s.scanStatuses(context.WithoutCancel(ctx), &pb.ListJobsRequest{}, isLocal, func(collection *pb.Collection, statuses []*pb.JobStatus) {
+		for i, status := range statuses {
+			job := status.Job
+			if !isLocal(job, collection) {
+				continue
+			}
+			counts[status.State]++
+			isFenced := needsReplacement(status, statuses[i+1:])
+			if !isFenced && !jobstatus.IsActive(status) {
+				continue
+			}
+			isFailing := isFenced || status.State == pb.JobState_JOB_STATE_OVERDUE || !jobstate.HasSucceeded(job.LastRun.GetResult())
+			if isFailing {
+				failingCount++
+			}
+			if job.Options.IntervalNs == 0 {
+				continue
+			}
+			labels := []string{"collection", collection.Name, "job_id", strconv.FormatUint(job.Id, 10)}
+			age := time.Duration(status.NowNs - cmp.Or(job.LastSuccessNs, job.CreatedNs))
+			samples.AddGauge("schedule_success_age_seconds",
+				"Time since the start of a schedule's last run without a failure, or since its creation.", age.Seconds(), labels...)
+			samples.AddGauge("schedule_interval_seconds", "The interval of a schedule.", time.Duration(job.Options.IntervalNs).Seconds(), labels...)
+			samples.AddFlag("schedule_failing", "Whether a schedule is overdue or fenced, or its last run has failed.", isFailing, labels...)
+		}
 	})
-	for i, status := range statuses {
-		job := status.Job
-		if job.Creator.GetSite() != s.site {
-			continue
-		}
-		counts[status.State]++
-		isFenced := needsReplacement(status, statuses[i+1:])
-		if !isFenced && !jobstatus.IsActive(status) {
-			continue
-		}
-		isFailing := isFenced || status.State == pb.JobState_JOB_STATE_OVERDUE || !jobstate.HasSucceeded(job.LastRun.GetResult())
-		if isFailing {
-			failingCount++
-		}
-		if job.Options.IntervalNs == 0 {
-			continue
-		}
-		labels := []string{"collection", collectionNames[job.Options.CollectionId], "job_id", strconv.FormatUint(job.Id, 10)}
-		age := time.Duration(status.NowNs - cmp.Or(job.LastSuccessNs, job.CreatedNs))
-		samples.AddGauge("schedule_success_age_seconds",
-			"Time since the start of a schedule's last run without a failure, or since its creation.", age.Seconds(), labels...)
-		samples.AddGauge("schedule_interval_seconds", "The interval of a schedule.", time.Duration(job.Options.IntervalNs).Seconds(), labels...)
-		samples.AddFlag("schedule_failing", "Whether a schedule is overdue or fenced, or its last run has failed.", isFailing, labels...)
-	}
 	samples.AddGauge("jobs_failing", "Active jobs that are overdue or whose last run has failed, and fenced schedules.", float64(failingCount))
 	for number, name := range pb.JobState_name {
 		samples.AddGauge("jobs", "Detached and scheduled protects of this site's users.", float64(counts[pb.JobState(number)]),
