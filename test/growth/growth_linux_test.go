@@ -63,10 +63,16 @@ func BenchmarkTaggedProjects(b *testing.B) {
 		})
 		for i, name := range []string{"release-held", "release-other"} {
 			r.measureStep(name, func() {
-				update := &pb.UpdateCopiesCommand{Action: pb.CopyAction_COPY_ACTION_RELEASE, Files: versions[i], RetentionPeriodNs: 1}
-				result, err := driver.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_UpdateCopies{UpdateCopies: update}})
-				require.NoError(b, err)
-				require.Len(b, result.HoldingProjects, (1-i)*fileCount)
+				heldFileCount := 0
+				for files := versions[i]; len(files) > 0; {
+					batch, err := contentstate.LimitBatchByHolds(driver.Reader, files)
+					require.NoError(b, err)
+					update := &pb.UpdateCopiesCommand{Action: pb.CopyAction_COPY_ACTION_RELEASE, Files: batch, RetentionPeriodNs: 1}
+					result, err := driver.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_UpdateCopies{UpdateCopies: update}})
+					require.NoError(b, err)
+					files, heldFileCount = files[len(batch):], heldFileCount+len(result.HoldingProjects)
+				}
+				require.Equal(b, (1-i)*fileCount, heldFileCount)
 			})
 		}
 	})

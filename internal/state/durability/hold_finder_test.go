@@ -74,3 +74,24 @@ func TestHoldFinderAgreesWithLookupsInAnyOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestHoldFinderFindsEveryHolderAmongManyProjects(t *testing.T) {
+	const projectCount, pathCount = 150, 100
+	m, random := newSnapshotModel(t, 1), rand.New(rand.NewPCG(1, 0))
+	expected := make([][]string, pathCount)
+	for projectID := uint64(1); projectID <= projectCount; projectID++ {
+		pathIndex := random.IntN(pathCount)
+		m.holdFiles(projectID, newModelFile(fmt.Sprintf("%03d", pathIndex), 1))
+		expected[pathIndex] = append(expected[pathIndex], fmt.Sprint("project", projectID))
+	}
+	finder := contentstate.NewHoldFinder(m.state)
+	for _, pathIndex := range slices.Concat(slices.Sorted(slices.Values(random.Perm(pathCount))), random.Perm(pathCount)) {
+		file := newModelFile(fmt.Sprintf("%03d", pathIndex), 1)
+		first, err := finder.FindHold(file)
+		require.NoError(t, err)
+		require.Equal(t, slices.Concat(expected[pathIndex], []string{""})[0], first)
+		actual, err := finder.ListHolders(file)
+		require.NoError(t, err)
+		require.Equal(t, expected[pathIndex], actual)
+	}
+}

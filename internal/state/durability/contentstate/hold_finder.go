@@ -8,6 +8,12 @@ import (
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 )
 
+// holdGroupSize projects share a common gap, so that a lookup compares few gaps even if the collection has thousands of projects.
+const holdGroupSize = 64
+
+// maxPassedHoldWork bounds HoldFinder.readWork for one release or deletion, before its last copy.
+const maxPassedHoldWork = 2 << 20
+
 // HoldFinder finds the projects that hold versions. For ascending versions it reads one key for each project with a hold
 // in the collection, and one for each hold that it passes. It may not observe later changes of the holds.
 type HoldFinder struct {
@@ -15,10 +21,10 @@ type HoldFinder struct {
 	collectionID uint64
 	// projects ascend by ID.
 	projects []holdingProject
-	// commonGap is within the gap of every project.
-	commonGap holdGap
-	version   []byte
-	// readWork is the sum of GetKeyWork for the seeks so far.
+	// commonGaps has, for each holdGroupSize projects, a gap within the gaps of all of them.
+	commonGaps []holdGap
+	version    []byte
+	// readWork is the sum of GetKeyWork for the seeks so far, except each project's first, which a smaller batch would also make.
 	readWork int
 }
 
@@ -37,6 +43,17 @@ func (g holdGap) hasVersion(version []byte) bool {
 
 // NewHoldFinder reads nothing.
 func NewHoldFinder(reader kv.Reader) *HoldFinder { return &HoldFinder{reader: reader} }
+
+// LimitBatchByHolds returns as many of the first of files as one entry may check for holds, and at least one if there is any.
+func LimitBatchByHolds(reader kv.Reader, files []*pb.FileVersion) ([]*pb.FileVersion, error) {
+	finder := NewHoldFinder(reader)
+	for i, file := range files {
+		if _, err := finder.FindHold(file); err != nil || finder.readWork >= maxPassedHoldWork {
+			return files[:i+1], err
+		}
+	}
+	return files, nil
+}
 
 // FindHold returns the first result of ListHolders, or "".
 func (f *HoldFinder) FindHold(file *pb.FileVersion) (projectName string, err error) {
@@ -64,7 +81,8 @@ func (f *HoldFinder) loadProjects(collectionID uint64) error {
 	if err != nil {
 		return err
 	}
-	f.collectionID, f.projects, f.commonGap = collectionID, make([]holdingProject, len(projectIDs)), holdGap{}
+	f.collectionID, f.projects = collectionID, make([]holdingProject, len(projectIDs))
+	f.commonGaps = make([]holdGap, (len(projectIDs)+holdGroupSize-1)/holdGroupSize)
 	for i, id := range projectIDs {
 		f.projects[i].id = id
 	}
@@ -76,17 +94,31 @@ func (f *HoldFinder) scanHolders(file *pb.FileVersion, visit func(projectName st
 	if err := f.loadProjects(file.CollectionId); err != nil || len(f.projects) == 0 {
 		return err
 	}
-	if f.version = keyspace.AppendVersion(f.version[:0], file.CollectionId, file.Path, file.Hash); f.commonGap.hasVersion(f.version) {
-		return nil
+	f.version = keyspace.AppendVersion(f.version[:0], file.CollectionId, file.Path, file.Hash)
+	for groupIndex, gap := range f.commonGaps {
+		if gap.hasVersion(f.version) {
+			continue
+		}
+		if isStopped, err := f.scanGroup(groupIndex, visit); isStopped || err != nil {
+			return err
+		}
 	}
-	collectionEnd := keyspace.AppendNumbers(nil, file.CollectionId+1)
+	return nil
+}
+
+// scanGroup is scanHolders for f.version and the projects of one common gap.
+func (f *HoldFinder) scanGroup(groupIndex int, visit func(projectName string) bool) (isStopped bool, _ error) {
+	collectionEnd := keyspace.AppendNumbers(nil, f.collectionID+1)
 	common := holdGap{bytes.Clone(f.version), collectionEnd}
-	for i := range f.projects {
+	for i := groupIndex * holdGroupSize; i < min((groupIndex+1)*holdGroupSize, len(f.projects)); i++ {
 		project := &f.projects[i]
 		if !project.gap.hasVersion(f.version) && !bytes.Equal(project.gap.end, f.version) {
+			if project.gap.end != nil {
+				f.readWork += GetKeyWork(f.version)
+			}
 			end, err := f.seekHold(project.id, collectionEnd)
 			if err != nil {
-				return err
+				return false, err
 			}
 			project.gap = holdGap{common.start, end}
 		}
@@ -99,16 +131,16 @@ func (f *HoldFinder) scanHolders(file *pb.FileVersion, visit func(projectName st
 		if project.name == "" {
 			set, err := GetHoldSet(f.reader, project.id)
 			if err != nil {
-				return err
+				return false, err
 			}
 			project.name = set.GetProjectName()
 		}
 		if !visit(project.name) {
-			return nil
+			return true, nil
 		}
 	}
-	f.commonGap = common
-	return nil
+	f.commonGaps[groupIndex] = common
+	return false, nil
 }
 
 // seekHold returns the least version from f.version on that the project holds, or else end.
@@ -116,7 +148,6 @@ func (f *HoldFinder) seekHold(projectID uint64, end []byte) ([]byte, error) {
 	encodeKey := func(version []byte) []byte {
 		return append(keyspace.EncodeKey(keyspace.PrefixHold, projectID), version...)
 	}
-	f.readWork += GetKeyWork(f.version)
 	err := kv.ScanRange(f.reader, encodeKey(f.version), encodeKey(end), func(key, _ []byte) error {
 		end = bytes.Clone(key[len(encodeKey(nil)):])
 		return kv.ErrStopScan

@@ -59,9 +59,13 @@ func ListLastJobKeys(reader kv.Reader) (keys []*pb.JobKey, _ error) {
 	return keys, iterator.Close()
 }
 
-// ScanJobs visits the jobs of a collection in ascending order.
+// ScanJobs visits the jobs of a collection, or of all if collectionID is 0, in ascending order.
 func ScanJobs(reader kv.Reader, collectionID uint64, visit func(*pb.Job) error) error {
-	return kv.ScanPrefix(reader, keyspace.EncodeKey(keyspace.PrefixJob, kindJob, collectionID), func(_, value []byte) error {
+	prefix := keyspace.EncodeKey(keyspace.PrefixJob, kindJob, collectionID)
+	if collectionID == 0 {
+		prefix = keyspace.EncodeKey(keyspace.PrefixJob, kindJob)
+	}
+	return kv.ScanPrefix(reader, prefix, func(_, value []byte) error {
 		job := &pb.Job{}
 		if err := proto.Unmarshal(value, job); err != nil {
 			return err

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/bits"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -83,16 +82,23 @@ type totalCounter struct {
 // countPaths takes paths within the name.
 func (c *totalCounter) countPaths(ctx context.Context, paths [][]byte) ([]totals.Counts, error) {
 	results := make([]totals.Counts, len(paths))
-	for _, collection := range c.resolved.Collections {
-		var resultIndexes []int
-		var collectionPaths [][]byte
-		for i, path := range paths {
-			if slices.Contains(c.resolved.SelectCollections(path), collection) {
-				resultIndexes, collectionPaths = append(resultIndexes, i), append(collectionPaths, c.resolved.ToCollectionPath(path))
-			}
+	indexesByCollection := map[uint64][]int{}
+	for i, path := range paths {
+		for _, collection := range c.resolved.SelectCollections(path) {
+			indexesByCollection[collection.Id] = append(indexesByCollection[collection.Id], i)
 		}
-		if len(collectionPaths) == 0 {
+	}
+	for _, collection := range c.resolved.Collections {
+		resultIndexes := indexesByCollection[collection.Id]
+		if len(resultIndexes) == 0 {
 			continue
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		var collectionPaths [][]byte
+		for _, i := range resultIndexes {
+			collectionPaths = append(collectionPaths, c.resolved.ToCollectionPath(paths[i]))
 		}
 		counts, err := c.Totals.CountPaths(ctx, c.Replica, c.newSource(collection), collectionPaths, c.reportProgress)
 		if err != nil {

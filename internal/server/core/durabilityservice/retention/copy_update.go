@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers"
+	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 )
 
 // maxPendingBatchCount batches of an update or a deletion are under way at once. The replica admits fewer to the log.
@@ -64,6 +65,9 @@ func (s *Service) updateAllCopies(
 func (u *copyUpdate) startBatches(ctx context.Context, collectionID uint64) error {
 	for startAfter := (&pb.FileVersion{}); ; {
 		files, err := listCopies(u.replica.GetReader(raftgroup.Durability), collectionID, u.request.Path, startAfter)
+		if err == nil && u.request.Action == pb.CopyAction_COPY_ACTION_RELEASE {
+			files, err = contentstate.LimitBatchByHolds(u.replica.GetReader(raftgroup.Durability), files)
+		}
 		if err != nil || len(files) == 0 {
 			return err
 		}

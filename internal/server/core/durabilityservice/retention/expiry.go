@@ -148,6 +148,9 @@ func scanReleasedBatches(reader kv.Reader, startNanos, endNanos int64, visit fun
 
 // countDeletableCopies returns how many of the first of files, which belong to one collection, one entry may delete.
 func countDeletableCopies(reader kv.Reader, files []*pb.FileVersion) (count int, err error) {
+	if files, err = contentstate.LimitBatchByHolds(reader, files); err != nil {
+		return 0, err
+	}
 	tree, err := contentstate.NewTreeReader(reader, files[0].CollectionId)
 	if err != nil {
 		return 0, err
