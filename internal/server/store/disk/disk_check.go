@@ -3,12 +3,16 @@ package disk
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/network/transport"
 )
+
+// slowDiskCheckTimeout is how long a check waits for a slow disk. It is below the timeout of a forwarded check.
+const slowDiskCheckTimeout = 2 * time.Second
 
 // diskChecker implements pb.DiskChecksServer.
 type diskChecker struct {
@@ -21,6 +25,9 @@ func (c diskChecker) CheckDisks(ctx context.Context, request *pb.CheckDisksReque
 		return nil, err
 	}
 	probes := c.disks.requestProbes(request.DiskIds)
+	slowCtx, cancel := context.WithTimeout(ctx, slowDiskCheckTimeout)
+	defer cancel()
+	c.disks.checkSlowDisks(slowCtx, request.DiskIds)
 	for diskID, finished := range probes {
 		select {
 		case <-finished:
@@ -39,26 +46,62 @@ func (c diskChecker) CheckDisks(ctx context.Context, request *pb.CheckDisksReque
 
 // requestProbes wakes the monitors of the working disks among diskIDs. It returns, by disk ID, a channel that is closed
 // after the next probe. Concurrent requests share that probe. The channel of a slow disk is closed already, because its
-// probe can outlast every request without counting as failed.
+// probe can outlast every request without counting as failed; see checkSlowDisks.
 func (s *Set) requestProbes(diskIDs []uint64) map[uint64]<-chan struct{} {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	probes := map[uint64]<-chan struct{}{}
 	for _, target := range s.disks {
 		if target.getFailure() == nil && slices.Contains(diskIDs, target.id) {
-			if target.requestedProbe == nil {
-				target.requestedProbe = make(chan struct{})
-				NotifyChannel(target.monitorWakeup)
-			}
-			probes[target.id] = target.requestedProbe
 			if target.latency.isSlow {
 				closed := make(chan struct{})
 				close(closed)
 				probes[target.id] = closed
+			} else {
+				probes[target.id] = target.requestProbe()
 			}
 		}
 	}
 	return probes
+}
+
+// requestProbe returns a channel that is closed after the disk's next probe. It requires Set.mutex.
+func (d *Disk) requestProbe() <-chan struct{} {
+	if d.requestedProbe == nil {
+		d.requestedProbe = make(chan struct{})
+		NotifyChannel(d.monitorWakeup)
+	}
+	return d.requestedProbe
+}
+
+// checkSlowDisks waits until each slow disk among diskIDs has had a new probe or has failed, or ctx has ended. It reads
+// their labels itself, because a monitor may be in a long probe that began before an unmount.
+func (s *Set) checkSlowDisks(ctx context.Context, diskIDs []uint64) {
+	var results []<-chan struct{}
+	s.mutex.Lock()
+	for _, target := range s.disks {
+		if target.latency.isSlow && target.getFailure() == nil && slices.Contains(diskIDs, target.id) {
+			probed, finished := target.requestProbe(), make(chan struct{})
+			results = append(results, finished)
+			go func() {
+				defer close(finished)
+				if s.CheckDisk(target) == nil {
+					waitForSignal(ctx, probed)
+				}
+			}()
+		}
+	}
+	s.mutex.Unlock()
+	for _, finished := range results {
+		waitForSignal(ctx, finished)
+	}
+}
+
+func waitForSignal(ctx context.Context, signal <-chan struct{}) {
+	select {
+	case <-signal:
+	case <-ctx.Done():
+	}
 }
 
 // takeProbeRequest returns the channel that the monitor must close after its next probe, or nil.

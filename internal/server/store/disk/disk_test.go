@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -262,15 +263,42 @@ func TestLabelKeepsItsFormatInVersion1(t *testing.T) {
 	}
 }
 
-// An expected failure: see journal/bugs/stores-and-repair/slow_disk_blocks_protect.md.
-func TestDiskCheckNoticesTheFailureOfASlowDisk(t *testing.T) {
-	path := newTestDisk(t, testOwner)
+func newSlowDisk(t *testing.T) (*Set, *Disk) {
 	disks := newTestDiskSet(t, OSFileSystem{})
-	require.NoError(t, disks.OpenDisks([]string{path}))
+	require.NoError(t, disks.OpenDisks([]string{newTestDisk(t, testOwner)}))
 	slow := disks.ListAll()[0]
+	require.NoError(t, disks.CheckDisk(slow))
 	slow.latency.isSlow = true
-	require.NoError(t, os.Rename(path, filepath.Join(t.TempDir(), "unmounted")))
-	<-disks.requestProbes([]uint64{slow.id})[slow.id]
-	require.False(t, disks.GetReports()[0].Failed, "the expected failure is absent; update the journal")
-	t.Skip("expected failure: the check answers with the state before the slow disk's next probe")
+	return disks, slow
+}
+
+func TestDiskCheckNoticesTheFailureOfASlowDisk(t *testing.T) {
+	t.Run("unmount during a probe", func(t *testing.T) {
+		disks, slow := newSlowDisk(t)
+		require.NoError(t, os.Rename(slow.Path, filepath.Join(t.TempDir(), "unmounted")))
+		disks.checkSlowDisks(t.Context(), []uint64{slow.id})
+		require.True(t, disks.GetReports()[0].Failed)
+	})
+	t.Run("failed write", func(t *testing.T) {
+		disks, slow := newSlowDisk(t)
+		require.NoError(t, os.Mkdir(filepath.Join(slow.Path, probeFileName), DirectoryMode))
+		go func() {
+			<-slow.monitorWakeup
+			requested := disks.takeProbeRequest(slow)
+			disks.probeDisk(slow, nil)
+			close(requested)
+		}()
+		disks.checkSlowDisks(t.Context(), []uint64{slow.id})
+		require.True(t, disks.GetReports()[0].Failed)
+	})
+	t.Run("probe that outlasts the check", func(t *testing.T) {
+		disks, slow := newSlowDisk(t)
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() {
+			<-slow.monitorWakeup
+			cancel()
+		}()
+		disks.checkSlowDisks(ctx, []uint64{slow.id})
+		require.False(t, disks.GetReports()[0].Failed)
+	})
 }
