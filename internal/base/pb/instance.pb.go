@@ -207,7 +207,7 @@ type ClaimEpochRequest struct {
 	PreviousEpoch uint64 `protobuf:"varint,2,opt,name=previous_epoch,json=previousEpoch,proto3" json:"previous_epoch,omitempty"`
 	// The caller has been refused before, so it is known to be a second copy of the node.
 	IsFenced bool `protobuf:"varint,3,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
-	// From 1; it grows by one after each response, and nonce is then chosen anew. A repeated request keeps both.
+	// From 1; it grows by one after each response, and nonce is chosen when the claim is first sent. A repeated request keeps both.
 	SequenceNumber uint64 `protobuf:"varint,4,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
 	Nonce          uint64 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The caller's previous instance, if that ended because of is_duplicated.
@@ -306,7 +306,9 @@ type ClaimEpochResponse struct {
 	Holder  *Instance `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
 	// Another process has claimed with the caller's instance ID, so their memory was copied. The caller must
 	// start again as a new instance.
-	IsDuplicated  bool `protobuf:"varint,4,opt,name=is_duplicated,json=isDuplicated,proto3" json:"is_duplicated,omitempty"`
+	IsDuplicated bool `protobuf:"varint,4,opt,name=is_duplicated,json=isDuplicated,proto3" json:"is_duplicated,omitempty"`
+	// The core has not heard the holder's preceding claim recently, so it cannot rule out a reversion.
+	FollowsGap    bool `protobuf:"varint,5,opt,name=follows_gap,json=followsGap,proto3" json:"follows_gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,6 +367,13 @@ func (x *ClaimEpochResponse) GetHolder() *Instance {
 func (x *ClaimEpochResponse) GetIsDuplicated() bool {
 	if x != nil {
 		return x.IsDuplicated
+	}
+	return false
+}
+
+func (x *ClaimEpochResponse) GetFollowsGap() bool {
+	if x != nil {
+		return x.FollowsGap
 	}
 	return false
 }
@@ -683,12 +692,14 @@ const file_fedstore_v1_instance_proto_rawDesc = "" +
 	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\x124\n" +
 	"\x16duplicated_instance_id\x18\x06 \x01(\tR\x14duplicatedInstanceId\x12\x1d\n" +
 	"\n" +
-	"is_waiting\x18\a \x01(\bR\tisWaiting\"\x98\x01\n" +
+	"is_waiting\x18\a \x01(\bR\tisWaiting\"\xb9\x01\n" +
 	"\x12ClaimEpochResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12-\n" +
 	"\x06holder\x18\x03 \x01(\v2\x15.fedstore.v1.InstanceR\x06holder\x12#\n" +
-	"\ris_duplicated\x18\x04 \x01(\bR\fisDuplicated\"\x94\x01\n" +
+	"\ris_duplicated\x18\x04 \x01(\bR\fisDuplicated\x12\x1f\n" +
+	"\vfollows_gap\x18\x05 \x01(\bR\n" +
+	"followsGap\"\x94\x01\n" +
 	"\x11ClaimEpochCommand\x121\n" +
 	"\binstance\x18\x01 \x01(\v2\x15.fedstore.v1.InstanceR\binstance\x12%\n" +
 	"\x0eexpected_epoch\x18\x02 \x01(\x04R\rexpectedEpoch\x12%\n" +

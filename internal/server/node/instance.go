@@ -44,9 +44,13 @@ type claimant struct {
 	runtime  *Runtime
 	client   pb.InstancesClient
 	instance *pb.Instance
-	// claim and hasLoggedRefusal belong to runClaims.
+	// claim and the next three fields belong to runClaims.
 	claim            *pb.ClaimEpochRequest
 	hasLoggedRefusal bool
+	// isAnswered is set from the response to claim until the next claim is sent.
+	isAnswered bool
+	// isTracked is set if the last answered claim was made with the present epoch, so that its core has recorded it.
+	isTracked bool
 	// startsRoleFirst is set if the role starts without waiting for an epoch. It is constant.
 	startsRoleFirst bool
 	stopNode        context.CancelCauseFunc
@@ -162,8 +166,13 @@ func (c *claimant) runClaims(ctx context.Context) {
 		if c.epoch.Load() != 0 {
 			registryChanged = nil
 		}
+		requests := c.runtime.ClaimRequests
+		if wasFailing {
+			requests = nil // The repeated claim may precede the request.
+		}
 		select {
 		case <-ctx.Done():
+		case <-requests:
 		case <-registryChanged:
 		case <-time.After(claimInterval):
 		}
@@ -173,6 +182,10 @@ func (c *claimant) runClaims(ctx context.Context) {
 func (c *claimant) claimEpoch(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
 	defer cancel()
+	if c.isAnswered {
+		// A nonce that was chosen before the pause would also be in a snapshot of the machine from that pause.
+		c.claim.SequenceNumber, c.claim.Nonce, c.isAnswered = c.claim.SequenceNumber+1, newNonce(), false
+	}
 	c.claim.IsWaiting = c.claim.IsFenced && c.epoch.Load() == 0
 	response, err := c.client.ClaimEpoch(ctx, c.claim)
 	if err != nil {
@@ -181,7 +194,13 @@ func (c *claimant) claimEpoch(ctx context.Context) error {
 	if response.IsDuplicated {
 		return c.handleDuplication()
 	}
-	c.claim.SequenceNumber, c.claim.Nonce = c.claim.SequenceNumber+1, newNonce()
+	if response.FollowsGap && c.isTracked {
+		select {
+		case c.runtime.ClaimGaps <- struct{}{}:
+		default:
+		}
+	}
+	c.isAnswered, c.isTracked = true, response.Epoch == c.epoch.Load()
 	if response.Epoch == 0 {
 		return c.handleRefusal(response)
 	}

@@ -44,6 +44,9 @@ type Runtime struct {
 	GetMaintenanceTimes func() *pb.MaintenanceTimes
 	// LeaveHistory ends Serve with ErrHistoryAbandoned. Serve sets it before it constructs the role.
 	LeaveHistory func()
+	// ClaimRequests makes the node claim its epoch at once, after which its core detects a reversion to any earlier
+	// time. ClaimGaps receives a value when a core could not have detected one. Both have capacity 1.
+	ClaimRequests, ClaimGaps chan struct{}
 	// IsDiskTrusted is set once `core recover` has ended a core's wait. It outlasts a restart within the process.
 	IsDiskTrusted atomic.Bool
 
@@ -106,6 +109,7 @@ func NewRuntime(configuration *config.Node, credentials *identity.Credentials, t
 		return nil, err
 	}
 	return &Runtime{
+		ClaimRequests: make(chan struct{}, 1), ClaimGaps: make(chan struct{}, 1),
 		Config:      configuration,
 		Principal:   credentials.GetPrincipal(),
 		Credentials: credentials,

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/server/store/correction"
 	"github.com/fedstore/fedstore/internal/server/store/disk"
+	"github.com/fedstore/fedstore/internal/server/store/reconcile"
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
 )
 
@@ -101,12 +103,66 @@ func TestDiskLosesItsConfirmationWhileAFragmentCannotBeChecked(t *testing.T) {
 	f.system.startRecording(nil)
 }
 
-// An expected failure: see journal/bugs/stores-and-repair/unchecked_fragments_count_as_margin.md.
+func (f *maintenanceFixture) countWithdrawnDisks(before []*pb.DiskReport) (diskCount int) {
+	for i, after := range f.server.disks.GetReports() {
+		if after.AttachmentId != before[i].AttachmentId {
+			diskCount++
+		}
+	}
+	return diskCount
+}
+
 func TestOverdueReconciliationWithdrawsConfirmations(t *testing.T) {
 	f := newMaintenanceFixture(t)
-	before := f.server.disks.GetReports()[0].AttachmentId
+	f.commitStripe(5000, false)
+	before, reconciler := f.server.disks.GetReports(), f.server.reconciler
+	runChecks := func(checkCount int) {
+		for range checkCount {
+			reconciler.CheckProgress(t.Context())
+		}
+	}
+	reconciler.RecordPass(time.Now(), time.Hour)
+	runChecks(reconcile.MaxStalledCheckCount)
+	require.Zero(t, f.countWithdrawnDisks(before), "no pass is due")
+
+	reconciler.RecordPass(time.Now(), 0)
+	f.core.Update(func(state *storetest.State) { state.ListsStoreGroups = false })
+	runChecks(reconcile.MaxStalledCheckCount)
+	require.Zero(t, f.countWithdrawnDisks(before), "the cores do not answer")
+
+	f.core.Update(func(state *storetest.State) { state.ListsStoreGroups = true })
+	runChecks(reconcile.MaxStalledCheckCount - 1)
+	require.NoError(t, f.reconcileDisks())
+	runChecks(reconcile.MaxStalledCheckCount)
+	require.Zero(t, f.countWithdrawnDisks(before), "the first check has seen progress")
+
+	runChecks(1)
+	require.Equal(t, len(before), f.countWithdrawnDisks(before))
+	require.NotContains(t, f.runConfirmation(1), false)
+}
+
+func TestOverdueReconciliationWithdrawsTheDisksOfAManifestThatItSkips(t *testing.T) {
+	f := newMaintenanceFixture(t)
+	f.updateStripe(f.commitStripe(5000, false).Id, func(_ *storetest.State, stripe *pb.Stripe) { stripe.Layout = &pb.Layout{} })
+	before := f.server.disks.GetReports()
+	f.server.reconciler.RecordPass(time.Now(), time.Hour)
+	require.Error(t, f.reconcileDisks())
+	require.Zero(t, f.countWithdrawnDisks(before))
 	f.server.reconciler.RecordPass(time.Now(), 0)
-	require.NotEmpty(t, f.server.reconciler.ListWarnings(time.Now()))
-	require.Equal(t, before, f.server.disks.GetReports()[0].AttachmentId, "the expected failure is absent; update docs/operations/runbooks.md")
-	t.Skip("expected failure: an overdue pass only warns")
+	require.Error(t, f.reconcileDisks())
+	require.Equal(t, len(before), f.countWithdrawnDisks(before))
+}
+
+func TestAcknowledgementRequestsAClaimAndAClaimGapAReconciliation(t *testing.T) {
+	f := newMaintenanceFixture(t)
+	require.Empty(t, f.runtime.ClaimRequests)
+	f.commitStripe(5000, false)
+	require.Len(t, f.runtime.ClaimRequests, 1)
+
+	<-f.server.disks.Attached // from the store's start
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go f.server.reconcileAfterClaimGaps(ctx)
+	f.runtime.ClaimGaps <- struct{}{}
+	f.waitUntil(func(*storetest.State) bool { return len(f.runtime.ClaimGaps) == 0 && len(f.server.disks.Attached) == 1 })
 }

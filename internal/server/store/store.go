@@ -41,6 +41,7 @@ type server struct {
 	reporter   *reporter
 	groups     *groupHandler
 	checker    *checker
+	claimGaps  <-chan struct{}
 }
 
 // New opens the configured disks and registers the store's handlers.
@@ -60,7 +61,7 @@ func newServer(runtime *node.Runtime, files disk.FileSystem) (*server, error) {
 	}
 	corrector, limiter := correction.NewCorrector(runtime, disks, views), bandwidth.NewLimiter(runtime.Core)
 	s := &server{
-		disks: disks, views: views, corrector: corrector,
+		disks: disks, views: views, corrector: corrector, claimGaps: runtime.ClaimGaps,
 		monitor:    disk.NewMonitor(disks, runtime.Trust, views),
 		scrubber:   scrub.NewScrubber(runtime, disks, views, corrector),
 		reconciler: reconcile.NewReconciler(disks, views, corrector, runtime.Logger),
@@ -106,11 +107,24 @@ func (s *server) runLoops(ctx context.Context) error {
 	for _, loop := range []func(context.Context){
 		s.reporter.runReports, s.deleter.RunDeletions, s.executor.RunRepairs, s.corrector.RunCorrections,
 		s.corrector.RunCorrectionRetries, s.reconciler.RunReconciliations, s.scrubber.RunScrubs, s.groups.foreground.RunReports,
+		s.reconciler.RunWatchdog, s.reconcileAfterClaimGaps,
 	} {
 		loops.Go(func() { loop(ctx) })
 	}
 	loops.Wait()
 	return nil
+}
+
+// reconcileAfterClaimGaps looks for the groups that an undetected reversion of the machine would have lost.
+func (s *server) reconcileAfterClaimGaps(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.claimGaps:
+			s.disks.RequestReconciliation()
+		}
+	}
 }
 
 func (s *server) listMaintenanceWarnings(now time.Time) []*pb.Warning {

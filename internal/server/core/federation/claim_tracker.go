@@ -2,13 +2,17 @@ package federation
 
 import (
 	"sync"
+	"time"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 )
 
+// maxClaimGap is the silence of a holder, five of its claims, after which another core may have heard later ones.
+const maxClaimGap = 10 * time.Second
+
 // claimTracker detects two processes with the ID of one holder, as after the clone or the reversion of a running
-// virtual machine. It is volatile: a core that has missed claims only detects less.
+// virtual machine. It is volatile: a core that has missed claims says so, and a store then reconciles its disks.
 type claimTracker struct {
 	mutex sync.Mutex
 	// lastClaims has the highest claim of each node's holder, by node.
@@ -20,6 +24,9 @@ type trackedClaim struct {
 	sequenceNumber, nonce uint64
 	// isDuplicated is set once a successor of the instance has reported that.
 	isDuplicated bool
+	// receivedAt is when the claim first arrived. followsGap is set unless its predecessor had within maxClaimGap.
+	receivedAt time.Time
+	followsGap bool
 }
 
 // recordClaim reports whether claim has holderID, and another process has that too. A process repeats its claim
@@ -39,9 +46,17 @@ func (t *claimTracker) recordClaim(node principal.Principal, holderID string, cl
 		last = trackedClaim{instanceID: holderID}
 	}
 	if isHolder && claim.SequenceNumber > last.sequenceNumber {
-		last.sequenceNumber, last.nonce = claim.SequenceNumber, claim.Nonce
+		last.followsGap = claim.SequenceNumber != last.sequenceNumber+1 || time.Since(last.receivedAt) > maxClaimGap
+		last.sequenceNumber, last.nonce, last.receivedAt = claim.SequenceNumber, claim.Nonce, time.Now()
 	}
 	last.isDuplicated = last.isDuplicated || claim.DuplicatedInstanceId == holderID
 	t.lastClaims[node.String()] = last
 	return isHolder && (last.isDuplicated || claim.SequenceNumber != last.sequenceNumber || claim.Nonce != last.nonce)
+}
+
+// hasClaimGap reports whether the highest recorded claim of node follows one that this core may have missed.
+func (t *claimTracker) hasClaimGap(node principal.Principal) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.lastClaims[node.String()].followsGap
 }

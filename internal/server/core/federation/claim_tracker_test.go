@@ -2,6 +2,8 @@ package federation
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -55,13 +57,19 @@ func TestSecondProcessOfAnInstanceIsDetected(t *testing.T) {
 	require.True(t, tracker.recordClaim(testStore, testHolderID, newHolderClaim(7, 70)), "the copy that was ahead")
 }
 
-// An expected failure: see journal/bugs/sites-and-identity/memory_clone_is_not_fenced.md.
-func TestReversionWithinOneClaimOrAcrossARestartIsDetected(t *testing.T) {
-	const message = "the expected failure is absent; update the journal"
-	var tracker, restarted claimTracker
-	require.False(t, tracker.recordClaim(testStore, testHolderID, newHolderClaim(5, 50)))
-	// The store acknowledges a group, and is then reverted to a snapshot that follows claim 5.
-	require.False(t, tracker.recordClaim(testStore, testHolderID, newHolderClaim(6, 60)), message)
-	require.False(t, restarted.recordClaim(testStore, testHolderID, newHolderClaim(4, 40)), message)
-	t.Skip("expected failure: a claim does not count the store's writes, and a restarted core has no earlier claim")
+func TestCoreReportsTheClaimsThatItMayHaveMissed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var tracker claimTracker
+		hasGap := func(sequenceNumber uint64) bool {
+			require.False(t, tracker.recordClaim(testStore, testHolderID, newHolderClaim(sequenceNumber, sequenceNumber)))
+			return tracker.hasClaimGap(testStore)
+		}
+		require.True(t, hasGap(4), "after the core's restart")
+		require.True(t, hasGap(4), "after a lost response")
+		require.False(t, hasGap(5))
+		require.True(t, hasGap(7), "after a claim at another core")
+		require.False(t, hasGap(8))
+		time.Sleep(maxClaimGap + time.Second)
+		require.True(t, hasGap(9), "after a period in which another core may have been used")
+	})
 }

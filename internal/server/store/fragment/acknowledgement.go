@@ -14,21 +14,23 @@ import (
 
 // Acknowledger completes the groups of uploads and repairs.
 type Acknowledger struct {
-	disks       *disk.Set
-	views       *ViewSource
-	credentials *identity.Credentials
-	logger      *slog.Logger
+	disks         *disk.Set
+	views         *ViewSource
+	credentials   *identity.Credentials
+	logger        *slog.Logger
+	claimRequests chan<- struct{}
 }
 
 // NewAcknowledger returns an acknowledger that signs with the credentials of runtime.
 func NewAcknowledger(runtime *node.Runtime, disks *disk.Set, views *ViewSource) *Acknowledger {
-	return &Acknowledger{disks, views, runtime.Credentials, runtime.Logger}
+	return &Acknowledger{disks, views, runtime.Credentials, runtime.Logger, runtime.ClaimRequests}
 }
 
 // AcknowledgeGroup makes a group durable and signs its acknowledgement.
 func (a *Acknowledger) AcknowledgeGroup(ctx context.Context, view *View, group *GroupWriter) (*pb.GroupAcknowledgement, error) {
 	acknowledgement, err := group.finishGroup()
 	if err == nil {
+		disk.NotifyChannel(a.claimRequests) // A reversion of the machine would now lose the group.
 		a.saveRepairManifest(ctx, view)
 		acknowledgement.Signature = a.credentials.Sign(erasure.EncodeAcknowledgement(acknowledgement))
 	}

@@ -52,6 +52,9 @@ type Reconciler struct {
 	suspectDisks map[uint64]bool
 	// mismatchCounts belongs to the passes too. It has each disk's count at the end of its last pass.
 	mismatchCounts map[uint64]uint64
+	// hasProgressed is set by each step of a pass, and cleared by CheckProgress, to which stalledCheckCount belongs.
+	hasProgressed     atomic.Bool
+	stalledCheckCount int
 
 	mutex sync.Mutex
 	// lastEnd is that of the last complete pass, and zero if there was none since the store started.
@@ -175,6 +178,7 @@ func (r *Reconciler) ReconcileDisks(ctx context.Context) (stripeCount int, err e
 				isListed = false
 				break
 			}
+			r.hasProgressed.Store(true)
 			batch, lastStripeID, stripeCount = append(batch, entry), entry.StripeID, stripeCount+1
 			if len(batch) == reconciliationBatchSize {
 				pass.reconcileBatch(ctx, batch)
@@ -193,6 +197,8 @@ func (r *Reconciler) ReconcileDisks(ctx context.Context) (stripeCount int, err e
 	pass.markSuspectDisks()
 	pass.saveCaches(ctx)
 	pass.confirmDisks()
+	pass.withdrawUncheckedDisks()
+	r.hasProgressed.Store(true)
 	if !pass.isCountIncomplete.Load() {
 		r.lastPreserved.Store(pass.preserved)
 	}
@@ -255,6 +261,7 @@ func (r *reconciliation) reconcileBatch(ctx context.Context, batch []*fragment.I
 			continue
 		}
 		r.correcting.Go(func() error {
+			defer r.hasProgressed.Store(true)
 			defer r.countPreservedFiles(ctx, entry)
 			defer r.recheckStripe(ctx, entry.StripeID, damagedDiskIDs[entry.StripeID])
 			return r.corrector.CorrectStripe(ctx, entry.StripeID, scope)
@@ -282,6 +289,7 @@ func (r *reconciliation) checkHeaders(
 			if err := cache.ReconcileFragment(entry, diskID, fragmentIndex); err != nil {
 				failures[entry.StripeID] = err
 			}
+			r.hasProgressed.Store(true)
 		}
 	}
 	return failures
