@@ -304,6 +304,9 @@ type Group struct {
 	Unavailable bool `protobuf:"varint,6,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
 	// The store reported that it cannot read the group.
 	Damaged bool `protobuf:"varint,7,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// If damaged is set and this is not 0, bit 64*i/n is set for each row i of n with a damaged cell. The store
+	// serves the other rows while at most one of the group's disks has failed.
+	DamagedRowMask uint64 `protobuf:"fixed64,8,opt,name=damaged_row_mask,json=damagedRowMask,proto3" json:"damaged_row_mask,omitempty"`
 	// One of its disks is unconfirmed. It is set in replies and is not stored.
 	Unconfirmed   bool `protobuf:"varint,120,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -387,6 +390,13 @@ func (x *Group) GetDamaged() bool {
 		return x.Damaged
 	}
 	return false
+}
+
+func (x *Group) GetDamagedRowMask() uint64 {
+	if x != nil {
+		return x.DamagedRowMask
+	}
+	return 0
 }
 
 func (x *Group) GetUnconfirmed() bool {
@@ -1722,7 +1732,7 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\x13data_fragment_count\x18\x02 \x01(\rR\x11dataFragmentCount\"7\n" +
 	"\bFragment\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x8f\x02\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xbf\x02\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\tR\x05store\x12\x1e\n" +
@@ -1732,7 +1742,8 @@ const file_fedstore_v1_manifest_proto_rawDesc = "" +
 	"\tfragments\x18\x04 \x03(\v2\x15.fedstore.v1.FragmentR\tfragments\x12#\n" +
 	"\rstore_address\x18\x05 \x01(\tR\fstoreAddress\x12 \n" +
 	"\vunavailable\x18\x06 \x01(\bR\vunavailable\x12\x18\n" +
-	"\adamaged\x18\a \x01(\bR\adamaged\x12&\n" +
+	"\adamaged\x18\a \x01(\bR\adamaged\x12.\n" +
+	"\x10damaged_row_mask\x18\b \x01(\x06B\x04\x88\xb5\x18\x05R\x0edamagedRowMask\x12&\n" +
 	"\vunconfirmed\x18x \x01(\bB\x04\x88\xb5\x18\x02R\vunconfirmed\"\xc4\a\n" +
 	"\x06Stripe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +

@@ -319,10 +319,12 @@ func (x *FinishRepairsRequest) GetOutcomes() []*RepairOutcome {
 
 // DamagedGroup is a group of which a store cannot rebuild the missing or corrupt fragments locally.
 type DamagedGroup struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StripeId      uint64                 `protobuf:"varint,1,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
-	GroupIndex    uint32                 `protobuf:"varint,2,opt,name=group_index,json=groupIndex,proto3" json:"group_index,omitempty"`
-	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	StripeId   uint64                 `protobuf:"varint,1,opt,name=stripe_id,json=stripeId,proto3" json:"stripe_id,omitempty"`
+	GroupIndex uint32                 `protobuf:"varint,2,opt,name=group_index,json=groupIndex,proto3" json:"group_index,omitempty"`
+	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// See Group.damaged_row_mask. It adds to the rows of earlier reports, and 0 stands for all rows.
+	RowMask       uint64 `protobuf:"fixed64,4,opt,name=row_mask,json=rowMask,proto3" json:"row_mask,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +376,13 @@ func (x *DamagedGroup) GetGroupIndex() uint32 {
 func (x *DamagedGroup) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *DamagedGroup) GetRowMask() uint64 {
+	if x != nil {
+		return x.RowMask
 	}
 	return 0
 }
@@ -1450,14 +1459,15 @@ const file_fedstore_v1_repair_proto_rawDesc = "" +
 	"\x0facknowledgement\x18\x04 \x01(\v2!.fedstore.v1.GroupAcknowledgementR\x0facknowledgement\x124\n" +
 	"\x16requests_shared_decode\x18\x05 \x01(\bR\x14requestsSharedDecode\"N\n" +
 	"\x14FinishRepairsRequest\x126\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x1a.fedstore.v1.RepairOutcomeR\boutcomes\"l\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x1a.fedstore.v1.RepairOutcomeR\boutcomes\"\x8d\x01\n" +
 	"\fDamagedGroup\x12\x1b\n" +
 	"\tstripe_id\x18\x01 \x01(\x04R\bstripeId\x12\x1f\n" +
 	"\vgroup_index\x18\x02 \x01(\rR\n" +
 	"groupIndex\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\"H\n" +
+	"generation\x12\x1f\n" +
+	"\brow_mask\x18\x04 \x01(\x06B\x04\x88\xb5\x18\x05R\arowMask\"H\n" +
 	"\x13ReportDamageRequest\x121\n" +
 	"\x06groups\x18\x01 \x03(\v2\x19.fedstore.v1.DamagedGroupR\x06groups\"\xb8\x01\n" +
 	"\x11AdoptGroupRequest\x12\x1b\n" +

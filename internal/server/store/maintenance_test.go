@@ -40,11 +40,13 @@ type maintenanceFixture struct {
 type damageCounter struct {
 	pb.RepairClient
 	reportCount atomic.Int64
+	lastRowMask atomic.Uint64
 	// blockedReports, if set, receives a value for each report, which then blocks until it is cancelled.
 	blockedReports chan struct{}
 }
 
-func (c *damageCounter) ReportDamage(ctx context.Context, _ *pb.ReportDamageRequest, _ ...grpc.CallOption) (*pb.Empty, error) {
+func (c *damageCounter) ReportDamage(ctx context.Context, request *pb.ReportDamageRequest, _ ...grpc.CallOption) (*pb.Empty, error) {
+	c.lastRowMask.Store(request.Groups[0].RowMask)
 	c.reportCount.Add(1)
 	if c.blockedReports != nil {
 		c.blockedReports <- struct{}{}

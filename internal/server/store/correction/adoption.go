@@ -67,7 +67,7 @@ func (c *Corrector) AdoptMisplacedGroup(ctx context.Context, view *fragment.View
 		// The files of another group block the local rebuild that would find this damage.
 		minCount := int(view.Stripe.GetLayout().GetDataFragmentCount())
 		if !isOwn && view.Current != nil && !view.Current.GetGroup().GetDamaged() && len(groups[ownIndex]) < minCount {
-			if err := c.views.ReportDamage(ctx, view); err != nil {
+			if err := c.views.ReportDamage(ctx, view, 0); err != nil {
 				return false, err
 			}
 		}

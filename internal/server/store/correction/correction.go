@@ -227,12 +227,15 @@ func (c *Corrector) correctLockedStripe(
 	if err == nil {
 		err = fragment.RemoveDeadFilesDurably(c.disks, view)
 	}
-	if err != nil || scope == RemoveOrphans || view.GetCommitted() == nil || view.Current.GetGroup().GetDamaged() {
+	if err != nil || scope == RemoveOrphans || view.GetCommitted() == nil {
 		return err
 	}
 	location, err := view.GetLocation(view.Current)
 	if err != nil {
 		return err
+	}
+	if location.Group.GetDamaged() {
+		return c.reportFurtherDamage(ctx, view, location)
 	}
 	var damagedIndexes []int
 	var faultyDiskIDs []uint64

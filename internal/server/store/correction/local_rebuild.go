@@ -8,6 +8,7 @@ import (
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/server/store/disk"
 	"github.com/fedstore/fedstore/internal/server/store/fragment"
 )
@@ -62,7 +63,11 @@ func (c *Corrector) RebuildLocally(
 		acknowledgement, err = c.acknowledger.AcknowledgeGroup(ctx, view, group)
 	}
 	if reader.IsBeyondParity || errcode.Get(err) == errcode.Corrupt {
-		return nil, errors.Join(err, cmp.Or(c.views.ReportDamage(ctx, view), ErrDamageReported))
+		var rowMask uint64 // A wrong hash names no row.
+		if reader.IsBeyondParity && version.Decode(c.views.Trust.GetRegistry().GetFederationVersion()) >= version.V5 {
+			rowMask = fragment.FindDamagedRows(ctx, c.disks, source)
+		}
+		return nil, errors.Join(err, cmp.Or(c.views.ReportDamage(ctx, view, rowMask), ErrDamageReported))
 	}
 	for fragmentIndex, damage := range reader.Damage {
 		if err == nil && disk.IsDamage(damage) && !slices.Contains(fragmentIndexes, fragmentIndex) {
@@ -70,4 +75,17 @@ func (c *Corrector) RebuildLocally(
 		}
 	}
 	return acknowledgement, err
+}
+
+// reportFurtherDamage keeps the rows of a group that is marked as damaged current, because the log counts on the others.
+func (c *Corrector) reportFurtherDamage(ctx context.Context, view *fragment.View, location fragment.Location) error {
+	knownMask := location.Group.GetDamagedRowMask()
+	if knownMask == 0 {
+		return nil
+	}
+	rowMask := fragment.FindDamagedRows(ctx, c.disks, location)
+	if rowMask != 0 && rowMask&^knownMask == 0 || ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return c.views.ReportDamage(ctx, view, rowMask)
 }

@@ -179,12 +179,13 @@ func (s *ViewSource) GetFragmentFormat() erasure.FragmentFormat {
 	return erasure.FragmentFormatWithoutTrailer
 }
 
-// ReportDamage tells the core that the store cannot read its committed group.
-func (s *ViewSource) ReportDamage(ctx context.Context, view *View) error {
+// ReportDamage tells the core that the store cannot read its committed group. rowMask is that of pb.DamagedGroup.
+func (s *ViewSource) ReportDamage(ctx context.Context, view *View, rowMask uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, CoreTimeout)
 	defer cancel()
 	_, err := s.Repair.ReportDamage(ctx, &pb.ReportDamageRequest{Groups: []*pb.DamagedGroup{{
 		StripeId: view.StripeID, GroupIndex: view.Current.GetGroupIndex(), Generation: view.Current.GetGroup().GetGeneration(),
+		RowMask: rowMask,
 	}}})
 	return err
 }

@@ -16,7 +16,7 @@ const (
 	CopyReadable CopyHealth = iota
 	// CopyOffline is not known to be readable until a site or store returns, or confirms its disks.
 	CopyOffline
-	// CopyLost has lost more groups than its code can rebuild. What is only offline does not count.
+	// CopyLost has lost more groups than its code can rebuild, in some row. What is only offline does not count.
 	CopyLost
 )
 
@@ -83,19 +83,13 @@ func IsStripeLost(table *keyspace.SiteTable, stripe *pb.Stripe) bool {
 }
 
 func classifyStripe(table *keyspace.SiteTable, stripe *pb.Stripe) CopyHealth {
-	lostCount, unreadableCount := 0, 0
-	for _, group := range stripe.GetGroups() {
-		if table.GetSite(group.Site).GetState() == pb.SiteState_SITE_STATE_LOST || table.IsDamaged(group) {
-			lostCount++
-		}
-		if !table.IsReadable(group) || !table.IsConfirmed(group, stripe.Id) {
-			unreadableCount++
-		}
+	isAtLostSite := func(group *pb.Group) bool {
+		return table.GetSite(group.Site).GetState() == pb.SiteState_SITE_STATE_LOST
 	}
 	switch {
-	case lostCount > placement.ParityGroupCount:
+	case table.IsBeyondParity(stripe, isAtLostSite):
 		return CopyLost
-	case unreadableCount > placement.ParityGroupCount:
+	case !table.CanReadAllRows(stripe):
 		return CopyOffline
 	default:
 		return CopyReadable

@@ -1,6 +1,7 @@
 package stripestate
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -78,8 +79,7 @@ func CountStripesUntilDone(ctx context.Context, reader kv.Reader, table *keyspac
 	}
 	if GetCountCost(table) > 0 {
 		err = ScanGroups(reader, table, isImpaired, 0, func(stripeID uint64, groups []IndexedGroup) error {
-			addStripe(counts, stripeID, groups)
-			return ctx.Err()
+			return cmp.Or(addStripe(reader, table, counts, stripeID, groups), ctx.Err())
 		})
 	} else {
 		var offlineStores []*pb.StorageStore
@@ -156,15 +156,27 @@ func isImpaired(site *pb.StorageSite, store *pb.StorageStore) bool {
 }
 
 // addStripe counts a stripe, given its groups in impaired stores.
-func addStripe(counts *pb.StripeCounts, stripeID uint64, groups []IndexedGroup) {
-	margin, degraded, isUnconfirmed := placement.ParityGroupCount, false, false
+func addStripe(reader kv.Reader, table *keyspace.SiteTable, counts *pb.StripeCounts, stripeID uint64, groups []IndexedGroup) error {
+	margin, degraded, isUnconfirmed, partlyReadableCount := placement.ParityGroupCount, false, false, 0
 	for _, group := range groups {
+		if !group.IsReadable() && group.MayHaveReadableRows() {
+			partlyReadableCount++
+		}
 		if !group.IsReadable() {
 			margin--
 		} else if !group.isConfirmed(stripeID) {
 			margin, isUnconfirmed = margin-1, true
 		}
 		degraded = degraded || group.CountDisks((*pb.StorageDisk).GetFailed) > 0
+	}
+	if margin < 0 && margin+partlyReadableCount >= 0 { // Only the manifest has the damaged rows.
+		stripe, err := GetStripeWithoutHashes(reader, stripeID)
+		if err != nil {
+			return err
+		}
+		if stripe != nil && table.CanReadAllRows(stripe) {
+			margin = 0
+		}
 	}
 	if isUnconfirmed {
 		counts.Unconfirmed++
@@ -178,4 +190,5 @@ func addStripe(counts *pb.StripeCounts, stripeID uint64, groups []IndexedGroup) 
 	case degraded:
 		counts.Degraded++
 	}
+	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
@@ -236,6 +237,7 @@ func (t *Transaction) commitRepair(stripe *pb.Stripe, pending *pb.GroupPlacement
 	if pending.Method == pb.RepairMethod_REPAIR_METHOD_LOCAL {
 		// It writes only some fragments, so it does not undo a report of damage.
 		written, pending.Group.Damaged = placement.SubtractGroup(pending.Group, current), current.Damaged
+		pending.Group.DamagedRowMask = current.DamagedRowMask
 	}
 	t.AddSharedStripeCounts(stripe, 1)
 	t.Header.RepairedGroupCount++
@@ -281,19 +283,32 @@ func (t *Transaction) ReportDamage(command *pb.ReportDamageCommand) error {
 			continue
 		}
 		group := stripe.Groups[report.GroupIndex]
-		if group.Damaged || group.Site != command.Site || group.Store != command.Store || group.Generation != report.Generation {
+		if group.Site != command.Site || group.Store != command.Store || group.Generation != report.Generation {
 			continue
 		}
-		if err := t.markDamaged(stripe, int(report.GroupIndex)); err != nil {
+		var rowMask uint64
+		if t.Entry.Version >= version.V5 {
+			rowMask = report.RowMask
+		}
+		if err := t.markDamaged(stripe, int(report.GroupIndex), rowMask); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// markDamaged requires that the group is not marked yet.
-func (t *Transaction) markDamaged(stripe *pb.Stripe, groupIndex int) error {
+// markDamaged adds the rows of rowMask, or all if that is 0, to the damage of a group.
+func (t *Transaction) markDamaged(stripe *pb.Stripe, groupIndex int, rowMask uint64) error {
 	group := stripe.Groups[groupIndex]
-	group.Damaged, t.EditStore(group).DamageLogIndex = true, t.Entry.Index
+	if group.Damaged {
+		if group.DamagedRowMask == 0 || rowMask != 0 && rowMask&^group.DamagedRowMask == 0 {
+			return nil
+		} else if rowMask != 0 {
+			rowMask |= group.DamagedRowMask
+		}
+		group.DamagedRowMask, t.EditStore(group).DamageLogIndex = rowMask, t.Entry.Index
+		return t.SaveStripe(stripe)
+	}
+	group.Damaged, group.DamagedRowMask, t.EditStore(group).DamageLogIndex = true, rowMask, t.Entry.Index
 	return errors.Join(t.indexGroup(stripe, groupIndex), t.SaveStripe(stripe))
 }

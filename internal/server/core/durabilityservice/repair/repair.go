@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/manifests"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
@@ -134,6 +135,11 @@ func (s *Service) verifyOutcomes(caller principal.Principal, outcomes []*pb.Repa
 // ReportDamage implements pb.RepairServer.
 func (s *Service) ReportDamage(ctx context.Context, request *pb.ReportDamageRequest) (*pb.Empty, error) {
 	caller, err := transport.RequirePeer(ctx, principal.RoleStore)
+	if s.replica.GetVersion(raftgroup.Durability) < version.V5 {
+		for _, group := range request.Groups {
+			group.RowMask = 0
+		}
+	}
 	if err == nil && len(request.Groups) > 0 {
 		_, _, err = s.replica.ProposeCommand(ctx, &pb.DurabilityCommand{Command: &pb.DurabilityCommand_ReportDamage{
 			ReportDamage: &pb.ReportDamageCommand{Site: caller.Site, Store: caller.Name, Groups: request.Groups},

@@ -1,0 +1,73 @@
+package store
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/format/erasure"
+	"github.com/fedstore/fedstore/internal/server/store/correction"
+	"github.com/fedstore/fedstore/internal/server/store/storetest"
+)
+
+// damageCell overwrites more of a cell than its checksum can correct.
+func (f *maintenanceFixture) damageCell(stripe *pb.Stripe, fragmentIndex, rowIndex int) {
+	path := f.getFragmentPath(stripe, fragmentIndex)
+	data, err := os.ReadFile(path)
+	require.NoError(f, err)
+	start := erasure.SectorSize + rowIndex*erasure.MaxCellSize
+	require.NoError(f, os.WriteFile(path, []byte(randomizeRange(string(data), start, start+4*erasure.SectorSize)), 0o600))
+}
+
+// correctStripe returns the row mask of the report of damage, and false if the correction has sent none.
+func (f *maintenanceFixture) correctStripe(stripe *pb.Stripe) (rowMask uint64, isReported bool) {
+	_ = f.server.corrector.CorrectStripe(f.Context(), stripe.Id, correction.CorrectAll)
+	return f.damage.lastRowMask.Load(), f.damage.reportCount.Swap(0) > 0
+}
+
+// startWithFourRows commits a stripe whose rows have bits 0, 16, 32 and 48 of a row mask. Its files have no trailers,
+// because a futile correction with them takes seconds.
+func startWithFourRows(t *testing.T, federationVersion uint32) (*maintenanceFixture, *pb.Stripe) {
+	f := startMaintenanceFixture(t, version.V3)
+	stripe := f.commitStripe(4*2*3*erasure.MaxCellSize, false)
+	f.activateVersion(federationVersion)
+	return f, stripe
+}
+
+func TestReportOfDamageNamesItsRowsAndStaysCurrent(t *testing.T) {
+	f, stripe := startWithFourRows(t, version.V5)
+	requireReport := func(expected uint64) {
+		rowMask, isReported := f.correctStripe(stripe)
+		require.True(t, isReported)
+		require.Equal(t, expected, rowMask)
+		f.updateStripe(stripe.Id, func(_ *storetest.State, stripe *pb.Stripe) {
+			stripe.Groups[0].Damaged, stripe.Groups[0].DamagedRowMask = true, rowMask
+		})
+		_, isReported = f.correctStripe(stripe)
+		require.False(t, isReported)
+	}
+	f.damageCell(stripe, 0, 1)
+	require.NoError(t, os.Rename(f.diskPaths[1], f.diskPaths[1]+"-detached"))
+	requireReport(1 << 16)
+	f.damageCell(stripe, 3, 3)
+	requireReport(1<<16 | 1<<48)
+	require.NoError(t, os.Remove(f.getFragmentPath(stripe, 2)))
+	requireReport(0)
+}
+
+func TestReportOfDamageIncludesTheRowsThatNeedLocalParity(t *testing.T) {
+	for federationVersion, expected := range map[uint32]uint64{version.V4: 0, version.V5: 1 | 1<<32} {
+		t.Run("", func(t *testing.T) {
+			f, stripe := startWithFourRows(t, federationVersion)
+			f.damageCell(stripe, 0, 0)
+			f.damageCell(stripe, 1, 0)
+			f.damageCell(stripe, 2, 2)
+			rowMask, isReported := f.correctStripe(stripe)
+			require.True(t, isReported)
+			require.Equal(t, expected, rowMask)
+		})
+	}
+}
