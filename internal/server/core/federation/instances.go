@@ -104,7 +104,7 @@ func (s *instanceService) ClaimEpoch(ctx context.Context, claim *pb.ClaimEpochRe
 		return &pb.ClaimEpochResponse{IsDuplicated: true}, nil
 	}
 	if err != nil || record.Holder.GetId() == claim.Instance.Id && record.Epoch >= claim.PreviousEpoch {
-		return &pb.ClaimEpochResponse{Epoch: record.Epoch}, err
+		return &pb.ClaimEpochResponse{Epoch: record.Epoch, FollowsGap: s.claims.hasClaimGap(caller)}, err
 	}
 	if state, err = s.core.getCurrentState(ctx); err != nil {
 		return nil, err
