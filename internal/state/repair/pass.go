@@ -67,7 +67,9 @@ type pass struct {
 	rateCharges map[rateKey]rateCharge
 	// mayRebalance is set while no repair needs the links or the disks.
 	mayRebalance bool
-	balance      balance
+	// isRepairStalled is set if bytes have remained to be repaired, unchanged, for stalledRepairDelay.
+	isRepairStalled bool
+	balance         balance
 }
 
 func newPass(input Input, random *rand.Rand) (*pass, error) {

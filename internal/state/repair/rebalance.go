@@ -15,6 +15,8 @@ import (
 const (
 	// rebalancingDelay follows each change of the sites, stores or disks, since such changes come in series.
 	rebalancingDelay = time.Minute
+	// stalledRepairDelay is how long repairs without progress, as for a stripe without a target, hold rebalancing back.
+	stalledRepairDelay = time.Hour
 	// maxRebalancingScanDelay spaces the scans that find no legal move, as when an emptier site is in another region.
 	maxRebalancingScanDelay = 6 * time.Hour
 )
@@ -93,7 +95,12 @@ func newExceedsCheck(target *pb.StorageDisk) func(*pb.StorageDisk) bool {
 func (p *pass) shouldMove(source, target *pb.StorageSite, groupBytes uint64) bool {
 	sourceFill, isSource := p.balance.siteFills[source]
 	targetFill, isTarget := p.balance.siteFills[target]
-	return isSource && isTarget && placement.ShouldMoveToSite(source, target, sourceFill, targetFill, groupBytes)
+	return isSource && isTarget && !p.mayNeedRoomForRepair(target) && placement.ShouldMoveToSite(source, target, sourceFill, targetFill, groupBytes)
+}
+
+// mayNeedRoomForRepair reports whether a stalled repair may be waiting for site.
+func (p *pass) mayNeedRoomForRepair(site *pb.StorageSite) bool {
+	return p.isRepairStalled && (slices.Contains(*p.evictingSites, site.Name) || p.isPaused(p.getSettings(site).GetRepairPauseEndNs()))
 }
 
 // mayMoveInsideStore decides from the index whether a fragment of group has an emptier disk.

@@ -109,6 +109,26 @@ func TestRebalancingWaitsForRepairAndConfirmation(t *testing.T) {
 	}
 }
 
+func TestRebalancingResumesBesideStripesThatCannotBeRepaired(t *testing.T) {
+	t.Parallel()
+	f := newHalfFullFixture(t, 14)
+	f.isPublished = false
+	for siteID := 12; siteID <= 14; siteID++ { // No repair is possible for a stripe that has lost three groups.
+		f.setState(siteID, lost)
+	}
+	f.runUntilIdle()
+	f.addDisks("site03", 2, smallDiskBytes)
+	tasks, _ := f.runUntilIdle()
+	require.Zero(t, len(tasks))
+	unreadableCount := f.countStripes().Unreadable
+	require.Positive(t, unreadableCount)
+
+	f.runPass(time.Hour)
+	tasks, _ = f.runUntilIdle()
+	require.Positive(t, countMethods(tasks)[localMethod])
+	require.Equal(t, unreadableCount, f.countStripes().Unreadable)
+}
+
 func TestRebalancingKeepsToTheRegion(t *testing.T) {
 	t.Parallel()
 	f := newHalfFullFixture(t, 14)

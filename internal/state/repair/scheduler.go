@@ -69,7 +69,10 @@ type Scheduler struct {
 	conditions string
 	// stableSinceNanos is when conditions last changed, or a repair last remained.
 	stableSinceNanos int64
-	rateCharges      map[rateKey]rateCharge
+	// stalledSinceNanos is when conditions or lastRemainingBytes last changed.
+	stalledSinceNanos  int64
+	lastRemainingBytes uint64
+	rateCharges        map[rateKey]rateCharge
 	// candidateCounts is that of the passes, since conditions changed.
 	candidateCounts map[uint32]uint64
 	// evictingSites is cleared when conditions change, or stripeCount falls, since either may have made room
@@ -186,6 +189,10 @@ func (s *Scheduler) PlanPass(input Input) (Plan, error) {
 	if conditions != s.conditions || remainingBytes > 0 || p.nowNanos < s.stableSinceNanos {
 		s.stableSinceNanos = p.nowNanos
 	}
+	if conditions != s.conditions || remainingBytes != s.lastRemainingBytes || p.nowNanos < s.stalledSinceNanos {
+		s.stalledSinceNanos, s.lastRemainingBytes = p.nowNanos, remainingBytes
+	}
+	p.isRepairStalled = remainingBytes > 0 && p.hasElapsed(s.stalledSinceNanos, stalledRepairDelay)
 	if conditions != s.conditions || len(aborts) > 0 {
 		s.conditions, s.candidateCounts = conditions, map[uint32]uint64{}
 		clear(s.storeFailures)
@@ -205,7 +212,7 @@ func (s *Scheduler) PlanPass(input Input) (Plan, error) {
 		}
 		// The files that a restore has preserved are not counted, and nothing is deleted meanwhile.
 		p.mayRebalance = level == priorityRebalancing && p.table.HasV4Rules && !plan.IsActive &&
-			p.hasElapsed(s.stableSinceNanos, rebalancingDelay) && stripestate.CheckRestoreReleased(reader) == nil
+			(p.isRepairStalled || p.hasElapsed(s.stableSinceNanos, rebalancingDelay)) && stripestate.CheckRestoreReleased(reader) == nil
 		hasMore, err := s.scans[level].advanceScan(p, level)
 		if err != nil {
 			return Plan{}, err
