@@ -158,12 +158,19 @@ func TestCommitChecksSignaturesCapsuleAndLossTolerance(t *testing.T) {
 func TestHeartbeatReachesTheLogOnlyWithAChange(t *testing.T) {
 	f := newFixture(t)
 	report := f.NewReport("site02")
-	report.Disks[0].FreeBytes, report.Disks[1].CapacityBytes = 2<<30, 101<<30
+	report.Disks[0].FreeBytes, report.Disks[1].CapacityBytes = 49<<30, 101<<30
 	_, isLogged := f.sendReport("site02", report)
 	require.False(t, isLogged)
 
-	report.Disks[0].FreeBytes, report.Disks[2] = 1<<20, &pb.DiskReport{Failed: true}
+	report.Disks[0].FreeBytes = 2 << 30
 	store, isLogged := f.sendReport("site02", report)
+	require.True(t, isLogged && !store.Disks[0].Full, "other files have taken the room for repair")
+	report.Disks[0].FreeBytes = 7 << 28
+	_, isLogged = f.sendReport("site02", report)
+	require.False(t, isLogged)
+
+	report.Disks[0].FreeBytes, report.Disks[2] = 1<<20, &pb.DiskReport{Failed: true}
+	store, isLogged = f.sendReport("site02", report)
 	require.True(t, isLogged && store.Disks[0].Full && store.Disks[2].Failed)
 	report.Disks[0].FreeBytes = 3 << 29
 	_, isLogged = f.sendReport("site02", report)
