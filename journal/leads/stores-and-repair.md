@@ -8,7 +8,7 @@ Reviews of the code (by models) left these suspicions.
 | `status` gives a wrong reason for a site that a restored rule excludes | The same |
 | A site that leaves with a stopped store blocks narrowings | Reproduced and [fixed](../bugs/regions/leave_with_stopped_store_blocks_narrowing.md). With a failed disk it is open |
 | One stripe without a target stops every leave | Reproduced and [fixed](../bugs/sites-and-identity/unrepairable_stripe_blocks_every_leave.md) |
-| It also stops all rebalancing | True by reading, and not changed: rebalancing could refill the site that evictions are emptying for that stripe. Fewer stripes [stay without a target](../bugs/stores-and-repair/stripe_stays_degraded_after_lowered_pledges.md) now |
+| It also stops all rebalancing | Reproduced and [fixed](../bugs/stores-and-repair/unrepairable_stripe_stops_rebalancing.md) |
 | A decode never reads the intact rows of its own targets | No longer so: `decodeRows` reads them |
 | An adoption forgets a retired fragment on a detached disk | Only under federation version 4 |
 | A store confirms a deletion and keeps the file, if the placed copy in the same store is damaged | True by reading: `queueAdoption` then queues the correction that adopts or deletes the file. Not reproduced, and not changed |
@@ -18,9 +18,7 @@ These known issues were read again, and stay open without a new attempt.
 
 | Case | Obstacle |
 |---|---|
-| [An overdue reconciliation keeps its margin](../bugs/stores-and-repair/unchecked_fragments_count_as_margin.md) | Withdrawing it would make `protect` upload everything again at a busy store |
-| [A save misses a slow disk's undetected failure](../bugs/stores-and-repair/slow_disk_blocks_protect.md) | Waiting for that disk's probe blocked every save |
 | [A move between two stores exceeds a full pledge](../bugs/stores-and-repair/move_to_second_store_exceeds_pledge.md) | The new copy must exist before the old one goes. It happens only if no other site can take the group |
-| [Parity is rounded down](../bugs/stores-and-repair/short_unaligned_run_is_not_corrected.md) | A new fragment format |
-| [Damage in different rows shows as lost](../bugs/stores-and-repair/readable_stripe_with_row_damage_is_never_repaired.md) | Reports of damage, and the index of groups, would need rows |
-| [Fragments of an undone restore stay](../bugs/restore/undone_restore_disables_store.md) | That history's backups may need them, so only a new approval could release them. It has no test |
+| [Parity is rounded down](../bugs/stores-and-repair/short_unaligned_run_is_not_corrected.md) | The released format permits no fix |
+| [Fragments of an undone restore stay](../bugs/restore/undone_restore_disables_store.md) | That history's backups may need them, so only a new approval could release them |
+| [A leave with a failed disk blocks narrowings](../bugs/regions/leave_with_stopped_store_blocks_narrowing.md) | Only an operator can attest that disk's erasure, and the fault campaign requires that a leave succeeds without one |

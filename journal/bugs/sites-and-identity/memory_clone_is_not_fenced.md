@@ -18,14 +18,20 @@ the next epoch, and its disks give no margin until they are reconciled. Each tak
 Refusing the lower claim for good was rejected: it may come from the copy that has the node's address, or from the only
 one. So was marking the instance at the first contradiction, which a delayed request of a single process also causes.
 
-**Cost.** Three fields in a claim, and one entry for each node in a core's memory. Nothing is logged.
+That missed a reversion by less than two claims, and one across a core's restart. So a store now claims at once after each acknowledgement,
+and chooses a nonce only when it sends the claim. A process that is reverted to any earlier time then contradicts that claim. A core
+that has not heard the preceding claim within 10 s says so, and the store reconciles at once. A write counter in each claim would have missed the
+writes after the last claim. Withdrawing the disks at such a gap was rejected: each restart of a core would cost margin, and refuse the stripes in flight.
 
-**Remainder.** A core must hear both copies. If it restarts between them, or a machine is reverted to a snapshot that is
-less than two claims old, the periodic reconciliation finds the missing groups, after a pause of 1 to 30 minutes. Clones of disks
+**Cost.** Three fields in a claim, one entry for each node in a core's memory, up to one claim for each group, and one reconciliation after
+each gap. Nothing is logged.
+
+**Remainder.** After a reversion across a core's restart, missing groups count until that reconciliation finds them. A reversion within the round trip of the
+claim, or within 10 s of a change of cores and back, waits for the periodic one. Clones of disks
 with one host name and machine ID that never run together send exactly what one node sends that returns to old images, so
 no node can tell them apart. They are reconciled at each start.
 
 **Test.** `TestClonedStore` claims with the instance and the credentials of a running store, and fails without the fix.
 `TestOneProcessIsNeverReportedAsDuplicated` and `TestSecondProcessOfAnInstanceIsDetected` cover the core's rule. No real
-virtual machine was cloned. `TestReversionWithinOneClaimOrAcrossARestartIsDetected` is the remainder's expected failure. A write counter in
-each claim would miss the writes after the last claim, so acknowledgements would have to carry it too.
+virtual machine was cloned. `TestProcessThatIsRevertedWithinOneClaimContradictsTheRequestedClaim`, `TestCoreReportsTheClaimsThatItMayHaveMissed`,
+`TestClaimGapIsPassedToTheRole` and `TestAcknowledgementRequestsAClaimAndAClaimGapAReconciliation` cover the later rules.

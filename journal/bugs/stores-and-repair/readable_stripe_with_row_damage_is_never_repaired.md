@@ -7,7 +7,6 @@ and no owner to regenerate them, nothing was scheduled, although the copy read b
 
 **Fix.** `selectRowDecodes` schedules one decode at a time unless three groups are wholly unreadable, first for those groups.
 
-**Cost.** A stripe whose damage is in the same row is tried again in each scan, and raises `repair_failing`. The log has no rows, so `ls`
-and `status` still show such a copy as lost until its first repair has finished.
+**Cost.** A stripe whose damage is in the same row is tried again in each scan, and raises `repair_failing`.
 
 **Test.** `TestStripeWithDamagedRowsIsDecodedWithoutItsOwner`.

@@ -6,5 +6,7 @@
 
 **Fix.** It tries each multiple of 512 bytes. **Test.** `TestUnalignedRunAndFlippedBitsAreCorrectedTogether`.
 
-**Open.** The parity is 1/256 of the file rounded *down* to 4 KiB, so a run just below 1/256 can exceed it. Rounding up changes the size of every
-fragment file, and needs a new fragment format and another charge of the pledges. `TestParityCoversA256thOfTheFile` is the expected failure.
+**Open.** The parity is 1/256 of the file rounded *down* to 4 KiB, so a run just below 1/256 can exceed it. The released format permits no fix.
+No decoder recovers more erased bytes than the parity has, and no field holds its size: every release derives it from the geometry, or from the file's
+size, and takes another size for damage. Rounding up needs a new fragment format, a rewrite of every file and another charge of the pledges.
+`TestParityCoversA256thOfTheFile` is the expected failure.

@@ -13,7 +13,11 @@ that disk's present state. Omitting slow disks at the core was rejected, because
 knows and the log lacks. With this change alone the script took 150 s, since of consecutive requested probes only every
 second one counted towards the three that make a disk slow. Now each probe of over 10 s counts, and it took 79 s.
 
-**Cost.** Until the third slow probe, a save that uses the disk still waits, and may time out. Afterwards, a save does not
-notice a failure of that disk that its store has not detected yet; `TestDiskCheckNoticesTheFailureOfASlowDisk` is an expected failure.
+That answer hid a failure that the store had not detected yet. So the check now reads a slow disk's label itself, and waits up to 2 s for a new probe.
+Treating a slow disk as failed for a save would be exact, but each `protect` would upload all of its files again whenever load makes a disk slow.
 
-**Tests.** `TestDiskCheckDoesNotWaitForASlowDisk` and `hang/slow_disk_blocks_protect.py`.
+**Cost.** Until the third slow probe, a save that uses the disk still waits, and may time out. Afterwards each check takes up to 2 s.
+
+**Remainder.** A save misses a slow disk that hangs, or whose probe takes longer to fail. Only waiting tells a hung disk from a slow one.
+
+**Tests.** `TestDiskCheckDoesNotWaitForASlowDisk`, `TestDiskCheckNoticesTheFailureOfASlowDisk` and `hang/slow_disk_blocks_protect.py`.

@@ -10,7 +10,13 @@
 
 **Cost.** A brief lack of memory or descriptors takes that disk's margin until the retry and one reconciliation have succeeded.
 
-**Remainder.** A pass that is only overdue withdraws nothing: a paused scrub would otherwise make `protect` upload everything again.
-`TestOverdueReconciliationWithdrawsConfirmations` is an expected failure.
+**An overdue pass** at first only warned, so one file whose `open` hangs stopped all reconciliation with the margin kept. Withdrawing at the
+warning was rejected: a busy store would make `protect` upload everything again in each cycle, and two minutes without a majority would
+unconfirm every store at once. A store now withdraws all its disks after two minutes in which an overdue pass made no progress although the cores answered.
+An overdue pass that ends incomplete withdraws the disks whose fragments it skipped. Both cost those disks' margin until a pass succeeds.
 
-**Test.** `TestDiskLosesItsConfirmationWhileAFragmentCannotBeChecked`.
+**Remainder.** An overdue pass that still advances keeps the margin, for the first reason above.
+
+**Tests.** `TestDiskLosesItsConfirmationWhileAFragmentCannotBeChecked`, `TestOverdueReconciliationWithdrawsConfirmations` and
+`TestOverdueReconciliationWithdrawsTheDisksOfAManifestThatItSkips`. With real processes and a FIFO in place of a fragment, the warning came
+after 117 s, and the margin went after 234 s.
