@@ -44,12 +44,16 @@ Until the site has confirmed a restore, a core that has joined it is kept if the
 		if err != nil {
 			return err
 		}
+		note, err := stopped.saveRevocations()
+		if err != nil {
+			return err
+		}
 		text := "the core held no metadata"
 		if len(moved) > 0 {
 			text = "moved the metadata to " + names.EscapeText(strings.Join(moved, " and ")) + "; keep it until the core has caught up, " +
 				"since 'fedstore core restore' reads it"
 		}
-		return environment.PrintResult(map[string][]string{"moved_to": append([]string{}, moved...)}, text)
+		return environment.PrintResult(map[string][]string{"moved_to": append([]string{}, moved...)}, text+note)
 	})
 	subcommand.Flags().BoolVar(&isForced, "force", false, "reset although the cores that follow a restore then have no majority")
 	return subcommand

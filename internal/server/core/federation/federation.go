@@ -16,6 +16,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/transport"
+	"github.com/fedstore/fedstore/internal/server/core/revocations"
 	"github.com/fedstore/fedstore/internal/server/node"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
@@ -83,6 +84,7 @@ func (s *service) runLoops(ctx context.Context) error {
 	group.Go(func() { s.feedReplica(ctx) })
 	group.Go(func() { s.followPeers(ctx) })
 	group.Go(func() { s.runHistoryChecks(ctx) })
+	group.Go(func() { revocations.RepeatSaved(ctx, s.runtime, s.replica) })
 	group.Go(func() { s.runLostSiteProbes(ctx) })
 	group.Go(func() { s.runReachReports(ctx) })
 	group.Go(func() { s.runAddressExchanges(ctx) })

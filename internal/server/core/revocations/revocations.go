@@ -1,0 +1,132 @@
+// Package revocations keeps the revocations of a restored history final if that restore is undone. `core reset` saves
+// them in the core's state directory, and the core repeats them once it follows an earlier history.
+package revocations
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"time"
+
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/statedir"
+	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/consensus"
+	"github.com/fedstore/fedstore/internal/server/node"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
+	"github.com/fedstore/fedstore/internal/state/access/sharing"
+)
+
+const (
+	stateFileName = "pending-revocations"
+	retryInterval = 500 * time.Millisecond
+	// consensusTimeout spans an election.
+	consensusTimeout = 10 * time.Second
+)
+
+// List is the content of the state file.
+type List struct {
+	// Grants are those of all sites, since the state shows whether another core has repeated one.
+	Grants []sharing.Revocation `json:"grants"`
+	// Credentials are those of the core's own site.
+	Credentials []membership.Revocation `json:"credentials"`
+}
+
+// ReadList returns what the core of siteName would have to repeat of the access state in reader.
+func ReadList(reader kv.Reader, siteName string) (*List, error) {
+	grants, grantErr := sharing.ListRevocations(reader)
+	credentials, err := membership.ListRevocations(reader, siteName)
+	return &List{grants, credentials}, cmp.Or(grantErr, err)
+}
+
+// Save replaces the state file, or removes it if l is empty.
+func (l *List) Save(state *statedir.Store) error {
+	if len(l.Grants)+len(l.Credentials) == 0 {
+		return state.Remove(stateFileName)
+	}
+	encoded, err := json.Marshal(l)
+	if err != nil {
+		return err
+	}
+	return state.Write(stateFileName, encoded)
+}
+
+// RepeatSaved returns once every saved revocation is repeated or obsolete, or ctx ends.
+func RepeatSaved(ctx context.Context, runtime *node.Runtime, replica *consensus.Node) {
+	encoded, err := runtime.State.Read(stateFileName)
+	r := &repeater{runtime: runtime, replica: replica}
+	if errors.Is(err, fs.ErrNotExist) {
+		return
+	} else if err := cmp.Or(err, json.Unmarshal(encoded, &r.pending)); err != nil {
+		runtime.Logger.Error("cannot read the revocations that 'core reset' has saved", "error", err)
+		return
+	}
+	for range timing.Repeat(ctx, retryInterval, timing.Immediately, timing.FixedDelay) {
+		if r.waitLinearizable(ctx) != nil {
+			continue
+		}
+		err := errors.Join(r.repeatPending(ctx), r.pending.Save(runtime.State))
+		if err == nil {
+			return
+		}
+		runtime.Logger.Warn("cannot repeat the revocations of an undone restore yet", "error", err)
+	}
+}
+
+type repeater struct {
+	runtime *node.Runtime
+	replica *consensus.Node
+	pending List
+}
+
+func (r *repeater) waitLinearizable(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, consensusTimeout)
+	defer cancel()
+	return r.replica.WaitLinearizable(ctx, raftgroup.Access)
+}
+
+// repeatPending skips the revocations that the replica's history has, or that precede its restore, which suspends access.
+// The credentials come last, since a disabled user revokes no grant.
+func (r *repeater) repeatPending(ctx context.Context) error {
+	appliedIndex := r.replica.GetAppliedIndex(raftgroup.Access)
+	for ; len(r.pending.Grants) > 0; r.pending.Grants = r.pending.Grants[1:] {
+		if !raftgroup.IsLaterHistory(r.pending.Grants[0].LogIndex, appliedIndex) {
+			continue
+		}
+		commands, err := r.pending.Grants[0].ListCommands(r.replica.GetReader(raftgroup.Access))
+		for i := 0; i < len(commands) && err == nil; i++ {
+			err = r.proposeCommand(ctx, &pb.AccessCommand{Command: &pb.AccessCommand_Sharing{Sharing: commands[i]}})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for ; len(r.pending.Credentials) > 0; r.pending.Credentials = r.pending.Credentials[1:] {
+		if revocation := r.pending.Credentials[0]; raftgroup.IsLaterHistory(revocation.LogIndex, appliedIndex) {
+			if err := r.proposeCommand(ctx, membership.WrapCommand(revocation.NewCommand(r.runtime.Principal.Site))); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// proposeCommand returns nil for a command that the surviving history rejects, as it would have rejected the original.
+func (r *repeater) proposeCommand(ctx context.Context, command *pb.AccessCommand) error {
+	ctx, cancel := context.WithTimeout(ctx, consensusTimeout)
+	defer cancel()
+	_, err := r.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Access, Message: command})
+	switch {
+	case err == nil:
+		r.runtime.Logger.Info("repeated a revocation of an undone restore", "command", command.String())
+	case errcode.IsRefusal(err) || errcode.Get(err) == errcode.Invalid:
+		r.runtime.Logger.Warn("a revocation of an undone restore is rejected", "command", command.String(), "error", err)
+		return nil
+	}
+	return err
+}
