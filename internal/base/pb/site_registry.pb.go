@@ -808,8 +808,14 @@ type AncestorHistory struct {
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	FirstIndex    uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	RestoredIndex uint64                 `protobuf:"varint,3,opt,name=restored_index,json=restoredIndex,proto3" json:"restored_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set if the restored state precedes federation version 4, under which a generation does not identify a login. They are
+	// the times of that state and of the restore, and a user's certificate that was issued between them is refused.
+	LostLoginsStartNs int64 `protobuf:"varint,4,opt,name=lost_logins_start_ns,json=lostLoginsStartNs,proto3" json:"lost_logins_start_ns,omitempty"`
+	LostLoginsEndNs   int64 `protobuf:"varint,5,opt,name=lost_logins_end_ns,json=lostLoginsEndNs,proto3" json:"lost_logins_end_ns,omitempty"`
+	// TokenRecord.redeemed_digest of the latest logins in that state. Their certificates are valid whatever their time.
+	RestoredLoginDigests [][]byte `protobuf:"bytes,6,rep,name=restored_login_digests,json=restoredLoginDigests,proto3" json:"restored_login_digests,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *AncestorHistory) Reset() {
@@ -861,6 +867,27 @@ func (x *AncestorHistory) GetRestoredIndex() uint64 {
 		return x.RestoredIndex
 	}
 	return 0
+}
+
+func (x *AncestorHistory) GetLostLoginsStartNs() int64 {
+	if x != nil {
+		return x.LostLoginsStartNs
+	}
+	return 0
+}
+
+func (x *AncestorHistory) GetLostLoginsEndNs() int64 {
+	if x != nil {
+		return x.LostLoginsEndNs
+	}
+	return 0
+}
+
+func (x *AncestorHistory) GetRestoredLoginDigests() [][]byte {
+	if x != nil {
+		return x.RestoredLoginDigests
+	}
+	return nil
 }
 
 // SealedWithdrawal is readable only with a replica or backup that has an addition to the project.
@@ -1321,12 +1348,15 @@ const file_fedstore_v1_site_registry_proto_rawDesc = "" +
 	"firstIndex\x12\x17\n" +
 	"\atime_ns\x18\x03 \x01(\x03R\x06timeNs\x12:\n" +
 	"\tancestors\x18\x04 \x03(\v2\x1c.fedstore.v1.AncestorHistoryR\tancestors\x12%\n" +
-	"\x0erestoring_site\x18\x05 \x01(\tR\rrestoringSite\"i\n" +
+	"\x0erestoring_site\x18\x05 \x01(\tR\rrestoringSite\"\xfd\x01\n" +
 	"\x0fAncestorHistory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12%\n" +
-	"\x0erestored_index\x18\x03 \x01(\x04R\rrestoredIndex\"n\n" +
+	"\x0erestored_index\x18\x03 \x01(\x04R\rrestoredIndex\x12/\n" +
+	"\x14lost_logins_start_ns\x18\x04 \x01(\x03R\x11lostLoginsStartNs\x12+\n" +
+	"\x12lost_logins_end_ns\x18\x05 \x01(\x03R\x0flostLoginsEndNs\x124\n" +
+	"\x16restored_login_digests\x18\x06 \x03(\fR\x14restoredLoginDigests\"n\n" +
 	"\x10SealedWithdrawal\x12\x1d\n" +
 	"\n" +
 	"project_id\x18\x01 \x01(\x04R\tprojectId\x12\x1b\n" +

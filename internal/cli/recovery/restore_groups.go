@@ -12,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/consensus/protocol"
 	"github.com/fedstore/fedstore/internal/state/access/keyepoch"
@@ -67,7 +68,10 @@ func (r *restoration) AdaptGroup(group raftgroup.ID, tx kv.Writer, entry kv.LogE
 		getTime := func(id raftgroup.ID) int64 { return cmp.Or(r.selected[id].confirmedNanos, groups[id].Applied.TimeNs) }
 		timeNanos := max(r.chosen.confirmedNanos, min(getTime(raftgroup.Access), getTime(raftgroup.Durability)))
 		r.result.BackupTime = time.Unix(0, timeNanos).UTC()
-		return r.adaptAccess(tx, entry, groups)
+		if err := r.adaptAccess(tx, entry, groups); err != nil || protocol.GetVersion(groups[group].Applied) >= version.V4 {
+			return err
+		}
+		return membership.RecordLostLogins(tx, groups[group], max(r.chosen.confirmedNanos, getTime(group)))
 	case raftgroup.Durability:
 		return r.adaptDurability(tx, entry, groups)
 	default:

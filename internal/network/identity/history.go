@@ -1,9 +1,15 @@
 package identity
 
 import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"slices"
+	"time"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
@@ -66,6 +72,46 @@ func (t *Trust) VerifyNotRevoked(subject principal.Principal) error {
 		return principal.VerifyNotRevoked(site, principal.ClearUndoneGeneration(subject, registry))
 	}
 	return principal.VerifyCredentials(registry, site, subject)
+}
+
+// VerifyCertificateNotRevoked is VerifyNotRevoked and VerifyLoginNotLost.
+func (t *Trust) VerifyCertificateNotRevoked(certificate *Certificate) error {
+	return cmp.Or(t.VerifyNotRevoked(certificate.Principal), t.VerifyLoginNotLost(certificate))
+}
+
+// HasLostLogins reports whether the history continues a restored state of federation version 3 or earlier.
+func (t *Trust) HasLostLogins() bool {
+	ancestors := t.GetRegistry().GetHistory().GetAncestors()
+	return len(ancestors) > 0 && ancestors[0].LostLoginsEndNs != 0
+}
+
+// VerifyLoginNotLost returns errcode.Denied for the certificate of a profile whose login may have followed a restored state
+// of federation version 3 or earlier. A renewal has the generation of its login, so the state's last tokens and the
+// time of issue must tell.
+func (t *Trust) VerifyLoginNotLost(certificate *Certificate) error {
+	registry := t.GetRegistry()
+	ancestors := registry.GetHistory().GetAncestors()
+	if len(ancestors) == 0 || !certificate.MayLackLoginIndex() {
+		return nil
+	}
+	issueSeconds, start := certificate.NotBefore.Add(MaxClockSkew).Unix(), time.Unix(0, ancestors[0].LostLoginsStartNs)
+	if issueSeconds < start.Unix() || issueSeconds >= time.Unix(0, ancestors[0].LostLoginsEndNs).Unix() {
+		return nil
+	}
+	digest := sha256.Sum256(principal.EncodeLoginProof(registry.FederationId, certificate.Principal.GetAddress(), certificate.Key))
+	if slices.ContainsFunc(ancestors[0].RestoredLoginDigests, func(restored []byte) bool { return bytes.Equal(restored, digest[:]) }) {
+		return nil
+	}
+	return errcode.New(errcode.Denied, "the credentials of %s were issued or renewed after %s, and revoked by a restore of the metadata "+
+		"of that time; ask the site's administrator for a token, and run 'fedstore login --replace'",
+		certificate.Principal, start.UTC().Format(time.RFC3339))
+}
+
+// MayLackLoginIndex reports whether c is of a user's profile that may precede federation version 4. It returns false for
+// the short-lived certificates with which a gateway acts for a user.
+func (c *Certificate) MayLackLoginIndex() bool {
+	return c.Principal.Role == principal.RoleUser && c.Principal.History == principal.HistoryID{} &&
+		c.NotAfter.Sub(c.NotBefore) >= CertificateLifetime
 }
 
 // IsAbandoned reports whether logIndex is of the history that AbandonHistory has left.

@@ -52,15 +52,14 @@ func (*caller) AuthType() string { return "fedstore" }
 // verifyCertificate checks the issuer and the validity period once for each authority of the site, and
 // revocations each time.
 func (c *caller) verifyCertificate(ctx context.Context) error {
-	subject := c.certificate.Principal
-	site := c.trust.GetSite(subject.Site)
+	site := c.trust.GetSite(c.certificate.Principal.Site)
 	if verified := c.verifiedAuthority.Load(); verified != nil && bytes.Equal(*verified, site.GetCaCertificate()) {
-		return c.trust.VerifyNotRevoked(subject)
+		return c.trust.VerifyCertificateNotRevoked(c.certificate)
 	}
 	err := c.trust.Verify(ctx, c.certificate)
 	if err == nil && site != nil {
 		c.verifiedAuthority.Store(&site.CaCertificate)
-		return c.trust.VerifyNotRevoked(subject)
+		return c.trust.VerifyCertificateNotRevoked(c.certificate)
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"sync"
@@ -131,6 +132,10 @@ func (e *enrollment) RenewCertificate(ctx context.Context, _ *pb.Empty) (*pb.Enr
 		return nil, errcode.New(errcode.Denied, "the short-lived certificate of %s cannot be renewed", certificate.Principal)
 	}
 	refreshToken, err := e.confirmAccount(certificate)
+	if err == nil && certificate.MayLackLoginIndex() {
+		// The core has not seen the certificate, and the cached registry may precede a restore.
+		err = cmp.Or(e.runtime.Core.RefreshRegistry(ctx), e.runtime.Trust.VerifyLoginNotLost(certificate))
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -44,6 +44,7 @@ type webAccess struct {
 	site     string
 	core     pb.MembershipClient
 	clock    *identity.Clock
+	trust    *identity.Trust
 	endpoint *pb.WebEndpoint
 	issuer   *s3.Issuer
 	versions *s3.VersionLog
@@ -57,7 +58,7 @@ func newWebService(runtime *node.Runtime, authority *identity.Authority, provide
 	// The identity provider has registered advertisedURL. Clients get it without the default port, which htslib would sign but not send.
 	advertisedURL := "https://" + runtime.Config.AdvertiseAddress
 	access := &webAccess{site: runtime.Principal.Site, endpoint: &pb.WebEndpoint{Url: strings.TrimSuffix(advertisedURL, ":443")}}
-	access.clock, access.core = &runtime.Trust.Clock, pb.NewMembershipClient(runtime.Core)
+	access.clock, access.trust, access.core = &runtime.Trust.Clock, runtime.Trust, pb.NewMembershipClient(runtime.Core)
 	tlsConfig, err := access.loadCertificate(runtime)
 	if err != nil {
 		return nil, err
@@ -178,7 +179,7 @@ func (a *webAccess) IssueS3Credentials(ctx context.Context, request *pb.S3Creden
 	if request.IsForProcess {
 		issueKeys = a.issuer.IssueProcessKeys
 	}
-	accessKeyID, secretKey := issueKeys(user, expiry)
+	accessKeyID, secretKey := issueKeys(s3.MarkRestore(a.trust, user), expiry)
 	if err := a.versions.RecordIssue(accessKeyID); err != nil {
 		return nil, err
 	}

@@ -1,11 +1,22 @@
-# The restore of a backup of version 3 keeps a later profile (open)
+# The restore of a backup of version 3 keeps a later profile
 
-**Found by** a tester (a model).
+**Found by** an independent test (a model).
 
-**Symptom.** A user gets another profile after the backup that precedes an upgrade, and before version 4 is active. After the restore of that backup the profile still reads the user's data, and `restore status` does not show it.
+**Symptom.** A profile that an existing user got between the backup and the activation of version 4 read data after the restore.
 
-**Cause.** Only from version 4 on is a profile's generation the log index of its login. Before, it is the index of the user's last change, which lies within the restored history.
+**Cause.** Before version 4, every login of a user has the same generation, which lies within the restored range.
 
-**Fix.** None is recorded.
+**Fix.** The restore of such a state records its time and that of the restore. Every node refuses a user's certificate that was
+issued between them, and a gateway does not renew it. The last 256 logins whose tokens the state has are exempt. S3 keys have no
+time of issue, so all earlier ones end.
 
-**Test.** `test/knownissues/access/restore_of_upgrade_backup_keeps_later_profile.py`, which is expected to fail.
+**Failed attempt.** The time alone did not suffice. A certificate has whole seconds, and
+`TestBackupOfEachReleaseIsRestoredWithUnconfirmedDisks` lost a profile from just before its backup. Ending every profile was not
+built, since no owner could then confirm without a new token.
+
+**Cost.** After such a restore, users need new S3 keys. One whose profile was renewed since the backup, and is not exempt, logs in
+again. The rule trusts the gateway's clock.
+
+**Open.** A console session that the later profile opened stays for the rest of its 12 hours.
+
+**Test.** `TestRestoreOfVersion3EndsALaterLoginOfAnExistingUser`, `TestRestoreOfVersion3EndsTheProfilesThatWereIssuedAfterItsState`.

@@ -12,8 +12,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/base/statedir"
+	"github.com/fedstore/fedstore/internal/network/identity"
 )
 
 const (
@@ -31,6 +33,26 @@ const (
 )
 
 var accessKeyEncoding = base32.StdEncoding.WithPadding(base32.NoPadding)
+
+// restoreMarker stands for the zero history in the keys that follow the restore of a state before federation version 4.
+// A key has no time of issue, so all earlier ones end with that restore.
+var restoreMarker = principal.HistoryID{1}
+
+// MarkRestore returns the principal for whom user's keys are issued.
+func MarkRestore(trust *identity.Trust, user principal.Principal) principal.Principal {
+	if trust.HasLostLogins() && user.History == (principal.HistoryID{}) {
+		user.History = restoreMarker
+	}
+	return user
+}
+
+// verifyLoginNotLost returns errcode.Denied if k may stem from a login that a restore has lost.
+func (k accessKey) verifyLoginNotLost(trust *identity.Trust) error {
+	if k.followsRestore || k.history != (principal.HistoryID{}) || !trust.HasLostLogins() {
+		return nil
+	}
+	return errcode.New(errcode.Denied, "the credentials were revoked by a restore of the metadata; run `fedstore s3 credentials` again")
+}
 
 // Issuer derives each secret key from its access key ID, so the gateway stores no credentials.
 type Issuer struct{ signingKey []byte }
@@ -80,6 +102,8 @@ type accessKey struct {
 	history      principal.HistoryID
 	expiry       time.Time
 	isForProcess bool
+	// followsRestore is set if the ID has restoreMarker.
+	followsRestore bool
 }
 
 // decodeAccessKeyID does not authenticate anything; only a valid signature does.
@@ -101,6 +125,9 @@ func decodeAccessKeyID(accessKeyID string) (_ accessKey, isValid bool) {
 	if nameOffset >= historyOffset {
 		key.generation = binary.BigEndian.Uint64(fields[generationOffset:])
 		key.history = principal.DecodeHistoryID(fields[historyOffset:nameOffset])
+	}
+	if key.followsRestore = key.history == restoreMarker; key.followsRestore {
+		key.history = principal.HistoryID{}
 	}
 	return key, true
 }

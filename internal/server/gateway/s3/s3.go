@@ -112,6 +112,9 @@ func (h *Handler) serveRequest(response http.ResponseWriter, request *http.Reque
 	if err := c.user.VerifyGateway(request.Context(), false); err != nil {
 		return err
 	}
+	if err := key.verifyLoginNotLost(c.user.Profile.Trust); err != nil {
+		return err
+	}
 	c.target = parseTarget(request)
 	c.bucket = c.target.Name
 	// No name has an underscore, and S3 clients accept that in a bucket, unlike "@".

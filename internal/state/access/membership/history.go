@@ -1,6 +1,11 @@
 package membership
 
 import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -38,6 +43,33 @@ func RecordRestoringSite(tx kv.Writer, siteName string) error {
 		return err
 	}
 	registry.History.RestoringSite = siteName
+	return kv.SetMessage(tx, []byte(registryKey), registry)
+}
+
+// maxRestoredLoginCount keeps AncestorHistory.restored_login_digests, which every node and profile caches, at 8 KiB.
+const maxRestoredLoginCount = 256
+
+// RecordLostLogins follows BeginHistory if source, the restored state of stateNanos, precedes version.V4.
+func RecordLostLogins(tx kv.Writer, source kv.Reader, stateNanos int64) error {
+	registry, err := GetRegistry(tx)
+	var tokens []*pb.TokenRecord
+	scanErr := kv.ScanPrefix(source, []byte(userTokenPrefix), func(_, value []byte) error {
+		token := &pb.TokenRecord{}
+		err := proto.Unmarshal(value, token)
+		if len(token.RedeemedDigest) > 0 {
+			tokens = append(tokens, token)
+		}
+		return err
+	})
+	if err := cmp.Or(err, scanErr); err != nil {
+		return err
+	}
+	slices.SortStableFunc(tokens, func(a, b *pb.TokenRecord) int { return cmp.Compare(b.ExpiresNs, a.ExpiresNs) })
+	ancestor := registry.History.Ancestors[0]
+	for _, token := range tokens[:min(len(tokens), maxRestoredLoginCount)] {
+		ancestor.RestoredLoginDigests = append(ancestor.RestoredLoginDigests, token.RedeemedDigest)
+	}
+	ancestor.LostLoginsStartNs, ancestor.LostLoginsEndNs = stateNanos, registry.History.TimeNs
 	return kv.SetMessage(tx, []byte(registryKey), registry)
 }
 

@@ -1,19 +1,18 @@
-"""Expected: a restore ends every profile that was authorized after its state. Here such a profile keeps working after the confirmations, and reads
-its user's data. `restore status` does not show it, and the restored log has no record of its login. The manual states no such limit.
+"""Expected: a restore ends every credential that was authorized after its state. Here a profile from between a backup of version 3 and the upgrade is
+refused, but the console session that it has opened still reads its user's data.
 
 Kind: access
 
-Trigger: the backup is the one that docs/operations/upgrade.md prescribes. An existing user gets another profile (`user add --existing`, as a
-thief of an administrator's profile would) before version 4 is active, which may be weeks later. The backup is then restored with this release.
-With --control the login follows the activation, and the profile is refused.
+Trigger: an existing user gets another profile before version 4 is active, and opens the console with it. The backup is restored within 12 hours.
+With --control the login follows the activation, and the session is refused.
 
-Cause: transaction.setGeneration (internal/state/access/membership/user.go) makes a login's log index its generation only from version 4 on.
-Before that the generation is the index of the user's last change, which VerifyHistory (internal/base/principal/history.go) finds within the
-restored range. Fix to try: if the restored state precedes version 4, end all users' profiles, or at least have `restore status` say so.
+Cause: Trust.VerifyLoginNotLost (internal/network/identity/history.go) needs a certificate, and a session keeps only its principal.
+Fix to try: refuse the sessions that began before the restore while Trust.HasLostLogins holds.
 """
 import os
 import shutil
 
+from _access import ConsoleSession
 from _procedures import confirm_sites, require, reset_core, run_restore, run_until_success, upgrade_sites
 from harness import IS_CONTROL, check_promise, run_reproduction, start_federation
 
@@ -25,19 +24,20 @@ def run_scenario() -> None:
     with start_federation(site_count=5, binary=os.environ["FEDSTORE_V3_BINARY"]) as federation:
         federation.run_command("publish", federation.write_files("survey", {"patients.csv": CONTENT}), "--name", "survey", site=OWNER_SITE)
         federation.run_command("protect", "survey:", site=OWNER_SITE)
-        backup_path, later_profile = federation.work_directory / "before-upgrade.backup", federation.work_directory / "later-profile"
+        backup_path = federation.work_directory / "before-upgrade.backup"
         federation.run_command("core", "backup", backup_path, site="site01", role="admin")
 
         def create_profile() -> None:
             token_path = federation.work_directory / "token"
             token_path.write_bytes(run_until_success(federation, "user", "add", "researcher", "--existing", site=OWNER_SITE, role="admin"))
-            run_until_success(federation, "--profile", later_profile, "login", "--token-file", token_path)
+            run_until_success(federation, "login", "--token-file", token_path, "--replace", site=OWNER_SITE)
 
         if not IS_CONTROL:
             create_profile()
         upgrade_sites(federation, os.environ["FEDSTORE_BINARY"])
         if IS_CONTROL:
             create_profile()
+        session = ConsoleSession(federation, OWNER_SITE)
 
         for site in federation.sites:
             federation.inject_fault("kill", f"{site}-core")
@@ -48,12 +48,13 @@ def run_scenario() -> None:
         for site in federation.sites:
             federation.inject_fault("start", f"{site}-core")
         confirm_sites(federation)
+        create_profile()
         run_until_success(federation, "restore", "confirm", site=OWNER_SITE)
         run_until_success(federation, "cat", "survey:patients.csv", site=OWNER_SITE)
 
-        result = federation.run_command("--profile", later_profile, "cat", "survey:patients.csv", "--timeout", "20s", check=False)
-        require(result.returncode in (0, 3), f"the read failed for another reason: {result.stderr!r}")
-        check_promise(result.stdout != CONTENT, f"the profile that followed the backup read {result.stdout!r}")
+        status, body = session.send_request("/_console/download/survey?path=patients.csv")
+        require(status < 500, f"the read failed for another reason: {body!r}")
+        check_promise(body != CONTENT.decode(), f"the session of the profile that followed the backup read {body!r}")
 
 
 run_reproduction(run_scenario)

@@ -1,0 +1,97 @@
+package upgrade
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/aws/smithy-go/aws-http-auth/credentials"
+	"github.com/aws/smithy-go/aws-http-auth/sigv4"
+	v4 "github.com/aws/smithy-go/aws-http-auth/v4"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/dev/sim/restoretest"
+	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
+)
+
+// issueS3Keys returns a function that lists the buckets with new keys of profile, and returns the HTTP status.
+func (f *federation) issueS3Keys(t *testing.T, profile string) (listBuckets func() int) {
+	var keys struct {
+		Endpoint        string `json:"endpoint"`
+		AccessKeyID     string `json:"access_key_id"`
+		SecretAccessKey string `json:"secret_access_key"`
+		CAFile          string `json:"ca_file"`
+	}
+	require.NoError(t, f.RunJSON(t.Context(), profile, &keys, "s3", "credentials"))
+	certificate, err := os.ReadFile(keys.CAFile)
+	require.NoError(t, err)
+	roots := x509.NewCertPool()
+	require.True(t, roots.AppendCertsFromPEM(certificate))
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}}
+	return func() (statusCode int) {
+		simtest.WaitUntil(t, func() error {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, keys.Endpoint+"/", nil)
+			require.NoError(t, err)
+			require.NoError(t, sigv4.New(func(options *v4.SignerOptions) { options.AddPayloadHashHeader = true }).SignRequest(&sigv4.SignRequestInput{
+				Request: request, Service: "s3", Region: "anywhere",
+				Credentials: credentials.Credentials{AccessKeyID: keys.AccessKeyID, SecretAccessKey: keys.SecretAccessKey},
+			}))
+			response, err := client.Do(request)
+			if err != nil {
+				return err
+			}
+			if statusCode = response.StatusCode; statusCode >= http.StatusInternalServerError {
+				err = fmt.Errorf("the gateway answered %s", response.Status)
+			}
+			return errors.Join(err, response.Body.Close())
+		})
+		return statusCode
+	}
+}
+
+func TestRestoreOfVersion3EndsALaterLoginOfAnExistingUser(t *testing.T) {
+	t.Parallel()
+	const site = "site01"
+	f := startReleasedFederation(t, newTopology(5, 2), release{3}.getExecutable(t))
+	profile, err := f.AddUser(t.Context(), site, "ada")
+	require.NoError(t, err)
+	earlierProfile, backup := profile+"-earlier", filepath.Join(t.TempDir(), "backup")
+	require.NoError(t, os.Rename(profile, earlierProfile))
+	f.RunAsAdmin(t, site, "core", "backup", backup)
+	laterProfile, err := f.AddUser(t.Context(), site, "ada")
+	require.NoError(t, err)
+	listWithLaterKeys := f.issueS3Keys(t, laterProfile)
+	f.upgradeStopped(t)
+	require.Equal(t, http.StatusOK, listWithLaterKeys())
+
+	getConfigPath := func(site string) string { return filepath.Join(f.Directory, "sites", site, "config", "core.toml") }
+	for _, site := range f.listSites() {
+		f.killNodes(t, site, "core")
+		f.RunAsAdmin(t, site, "core", "reset", "--config", getConfigPath(site))
+	}
+	f.RunAsAdmin(t, site, "core", "restore", backup, "--config", getConfigPath(site), "--source-only", "--allow-data-loss")
+	for _, site := range f.listSites() {
+		f.startNodes(t, simtest.GetExecutable(), site, "core")
+	}
+	restoretest.ConfirmSites(t, f.Federation)
+	simtest.WaitUntil(t, func() error {
+		if result, err := f.RunCommand(t.Context(), laterProfile, "s3", "credentials"); result.ExitCode != 3 ||
+			!strings.Contains(string(result.Stderr), "revoked by a restore") {
+			return errors.Join(errors.New("the gateway has not refused the later profile"), err)
+		}
+		return nil
+	})
+	f.RequireExit(t, 3, laterProfile, "project", "create", "later")
+	require.Equal(t, http.StatusForbidden, listWithLaterKeys())
+	simtest.WaitUntil(t, func() error {
+		_, err := f.RunCommand(t.Context(), earlierProfile, "s3", "credentials")
+		return err
+	})
+	require.Equal(t, http.StatusOK, f.issueS3Keys(t, earlierProfile)())
+}
