@@ -444,7 +444,9 @@ type IndexChanges struct {
 	ArchivedChangeIndexes []uint32  `protobuf:"varint,500,rep,packed,name=archived_change_indexes,json=archivedChangeIndexes,proto3" json:"archived_change_indexes,omitempty"`
 	ScanPhase             ScanPhase `protobuf:"varint,520,opt,name=scan_phase,json=scanPhase,proto3,enum=fedstore.v1.ScanPhase" json:"scan_phase,omitempty"`
 	// That of ChangeBatch.
-	SkippedPaths  [][]byte `protobuf:"bytes,521,rep,name=skipped_paths,json=skippedPaths,proto3" json:"skipped_paths,omitempty"`
+	SkippedPaths [][]byte `protobuf:"bytes,521,rep,name=skipped_paths,json=skippedPaths,proto3" json:"skipped_paths,omitempty"`
+	// The applied index of the access group at the proposer. A lookup that reads these changes needs the grants of that index.
+	AccessIndex   uint64 `protobuf:"varint,570,opt,name=access_index,json=accessIndex,proto3" json:"access_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -554,6 +556,13 @@ func (x *IndexChanges) GetSkippedPaths() [][]byte {
 		return x.SkippedPaths
 	}
 	return nil
+}
+
+func (x *IndexChanges) GetAccessIndex() uint64 {
+	if x != nil {
+		return x.AccessIndex
+	}
+	return 0
 }
 
 // IndexRun selects the entries within prefix whose paths are in [start, end).
@@ -1188,7 +1197,7 @@ const file_fedstore_v1_index_proto_rawDesc = "" +
 	"\fpublisher_id\x18\x03 \x01(\x04R\vpublisherId\x12#\n" +
 	"\n" +
 	"move_count\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x04R\tmoveCount\x12,\n" +
-	"\x0ereplaced_paths\x18\x89\x04 \x03(\fB\x04\x88\xb5\x18\x05R\rreplacedPaths\"\xe2\x03\n" +
+	"\x0ereplaced_paths\x18\x89\x04 \x03(\fB\x04\x88\xb5\x18\x05R\rreplacedPaths\"\x8c\x04\n" +
 	"\fIndexChanges\x12!\n" +
 	"\fpublisher_id\x18\x01 \x01(\x04R\vpublisherId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1202,7 +1211,8 @@ const file_fedstore_v1_index_proto_rawDesc = "" +
 	"\x17archived_change_indexes\x18\xf4\x03 \x03(\rB\x04\x88\xb5\x18\x05R\x15archivedChangeIndexes\x12<\n" +
 	"\n" +
 	"scan_phase\x18\x88\x04 \x01(\x0e2\x16.fedstore.v1.ScanPhaseB\x04\x88\xb5\x18\x05R\tscanPhase\x12*\n" +
-	"\rskipped_paths\x18\x89\x04 \x03(\fB\x04\x88\xb5\x18\x05R\fskippedPaths\"x\n" +
+	"\rskipped_paths\x18\x89\x04 \x03(\fB\x04\x88\xb5\x18\x05R\fskippedPaths\x12(\n" +
+	"\faccess_index\x18\xba\x04 \x01(\x04B\x04\x88\xb5\x18\x05R\vaccessIndex\"x\n" +
 	"\bIndexRun\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +

@@ -92,6 +92,9 @@ func applyChanges(tx kv.Writer, entry kv.LogEntry, changes *pb.IndexChanges) err
 	if err := recordScanState(tx, entry, changes, hasDeletion); err != nil {
 		return err
 	}
+	if err := recordAccessIndex(tx, changes); err != nil {
+		return err
+	}
 	state.LastBatchEpoch, state.LastBatchSequence = changes.Epoch, changes.Sequence
 	return kv.SetMessage(tx, publisherKey, &state)
 }

@@ -17,6 +17,7 @@ import (
 
 // Key prefixes. Integers are 8 bytes, big-endian.
 const (
+	prefixAccessIndex   = 'A' // collection ID -> varint, the highest IndexChanges.access_index
 	prefixDeletionIndex = 'D' // collection ID -> varint, a Deletion
 	prefixSkippedPaths  = 'K' // collection ID -> list of paths
 	prefixOpenDeletions = 'O' // collection ID, log index -> list of paths

@@ -124,7 +124,7 @@ func (l *readLimiter) statPath(ctx context.Context, r *view.Request, message *pb
 		entry, err = findEntry(r.Core, resolved, message.Path)
 		return err
 	})
-	if err != nil {
+	if err := cmp.Or(r.CheckAccessAfterRead(ctx, resolved), err); err != nil {
 		return nil, err
 	}
 	if entry == nil {

@@ -2,6 +2,7 @@ package listing
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -303,7 +304,7 @@ func ScanPages(ctx context.Context, r *view.Request, name string, consistency *p
 			return err
 		}
 		result, err := readCheckedPage(r, resolved, query)
-		if err != nil {
+		if err := cmp.Or(r.CheckAccessAfterRead(ctx, resolved), err); err != nil {
 			return err
 		}
 		isMatched = isMatched || result.hasMatch() || result.omittedCount > 0 || query.baselineID != nil

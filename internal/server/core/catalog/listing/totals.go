@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/bits"
@@ -52,7 +53,7 @@ func sendTotals(ctx context.Context, r *view.Request, message *pb.TotalsRequest,
 	}
 	counter := &totalCounter{Request: r, resolved: resolved, query: query, reportProgress: func() error { return send(&pb.TotalsPage{}) }}
 	results, err := counter.countPaths(ctx, message.Paths)
-	if err != nil {
+	if err := cmp.Or(r.CheckAccessAfterRead(ctx, resolved), err); err != nil {
 		return err
 	}
 	page := &pb.TotalsPage{StalenessNs: int64(time.Since(confirmedTime)), Version: query.Version}

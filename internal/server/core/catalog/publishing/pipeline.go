@@ -145,7 +145,7 @@ func prepareBatch(ctx context.Context, r *view.Request, message *pb.ChangeBatch)
 		}
 		if r.Replica.GetVersion(raftgroup.GetIndexID(shard)) >= version.V5 {
 			changes.ScanPhase = *cmp.Or(message.ScanPhase, pb.ScanPhase_SCAN_PHASE_COMPLETE.Enum())
-			changes.SkippedPaths = message.SkippedPaths
+			changes.SkippedPaths, changes.AccessIndex = message.SkippedPaths, r.Replica.GetAppliedIndex(raftgroup.Access)
 		}
 		return nil
 	})

@@ -106,6 +106,8 @@ type Request struct {
 	// trackedGroups and receivedPositions are those of the last ApplyReadPositions.
 	trackedGroups     []raftgroup.ID
 	receivedPositions readpositions.List
+	// resolvedIndex is an index of the access log that the last ResolveName has included.
+	resolvedIndex uint64
 	// Progress is set for a streamed change of items.
 	Progress *ProgressReporter
 	// isPredicting is set in the request of PredictRecord that makes prediction. It takes every group as confirmed.
@@ -291,6 +293,7 @@ func (r *Request) CheckAccess(ctx context.Context, check func() error) error {
 // ResolveName returns what the caller may see of name.
 func (r *Request) ResolveName(ctx context.Context, name string) (resolved *Resolution, err error) {
 	err = r.CheckAccess(ctx, func() error {
+		r.resolvedIndex = r.Replica.GetAppliedIndex(raftgroup.Access)
 		resolved, err = r.Resolutions.ResolveName(r.Caller, name)
 		return err
 	})
