@@ -2246,8 +2246,10 @@ type Project struct {
 	Deleted bool `protobuf:"varint,300,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// The log index since which the owner has been the owner or a manager, or 0 if that precedes federation version 5.
 	OwnerStartIndex uint64 `protobuf:"varint,520,opt,name=owner_start_index,json=ownerStartIndex,proto3" json:"owner_start_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A transfer under federation version 5, or a restore that repeated one, has left owner_start_index 0.
+	WasTransferred bool `protobuf:"varint,570,opt,name=was_transferred,json=wasTransferred,proto3" json:"was_transferred,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Project) Reset() {
@@ -2383,6 +2385,13 @@ func (x *Project) GetOwnerStartIndex() uint64 {
 		return x.OwnerStartIndex
 	}
 	return 0
+}
+
+func (x *Project) GetWasTransferred() bool {
+	if x != nil {
+		return x.WasTransferred
+	}
+	return false
 }
 
 type ProjectItemChange_Removal struct {
@@ -2630,7 +2639,7 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\x11DescriptionChange\x127\n" +
 	"\x06values\x18\x01 \x01(\v2\x1f.fedstore.v1.ProjectDescriptionR\x06values\x12\x1f\n" +
 	"\vfield_names\x18\x02 \x03(\tR\n" +
-	"fieldNames\"\x8c\x04\n" +
+	"fieldNames\"\xbc\x04\n" +
 	"\aProject\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2647,7 +2656,8 @@ const file_fedstore_v1_sharing_proto_rawDesc = "" +
 	"\fhold_version\x18Z \x01(\x04R\vholdVersion\x12\x1b\n" +
 	"\ttag_count\x18[ \x01(\rR\btagCount\x12\x1f\n" +
 	"\adeleted\x18\xac\x02 \x01(\bB\x04\x88\xb5\x18\x04R\adeleted\x121\n" +
-	"\x11owner_start_index\x18\x88\x04 \x01(\x04B\x04\x88\xb5\x18\x05R\x0fownerStartIndex*:\n" +
+	"\x11owner_start_index\x18\x88\x04 \x01(\x04B\x04\x88\xb5\x18\x05R\x0fownerStartIndex\x12.\n" +
+	"\x0fwas_transferred\x18\xba\x04 \x01(\bB\x04\x88\xb5\x18\x05R\x0ewasTransferred*:\n" +
 	"\tGrantRole\x12\x15\n" +
 	"\x11GRANT_ROLE_READER\x10\x00\x12\x16\n" +
 	"\x12GRANT_ROLE_MANAGER\x10\x01*]\n" +

@@ -92,3 +92,32 @@ func TestProjectTransferRevivesNoGuest(t *testing.T) {
 	})
 	requireGuestCode(errcode.OK)
 }
+
+func TestGuestOfAnUpgradedProjectNeedsTheConsentOfItsNewOwner(t *testing.T) {
+	for _, isRepeatedByRestore := range []bool{false, true} {
+		f := newFixture(t)
+		f.entry.Version = version.V4
+		createGuest := f.shareWithManager("earlier")
+		secretHash := sha256.Sum256(fmt.Append(nil, f.entry.Index))
+		createGuest(errcode.OK, manager)
+		f.entry.Version = version.V5
+		f.requireCode(errcode.OK, owner, "earlier", newTransfer(owner))
+		_, _, err := AuthenticateGuest(f.state, "site01", secretHash[:], 0)
+		require.NoError(t, err)
+
+		f.requireCode(errcode.OK, owner, "data", newTransfer(outsider))
+		if isRepeatedByRestore {
+			merger := &NameMerger{Tx: f.state, Entry: f.entry}
+			require.NoError(t, merger.repeatProjectTransfer(&pb.NameChange{NameId: f.project.Id, LogIndex: f.entry.Index + 1, NewOwner: outsider}))
+		} else {
+			f.entry.Version = version.V4
+			grant := newGrant(outsider, pb.GrantRole_GRANT_ROLE_MANAGER, 0)
+			grant.ReadVersion = f.project.Version
+			f.requireCode(errcode.OK, owner, "earlier", grant)
+			f.entry.Version = version.V5
+			f.requireCode(errcode.OK, owner, "earlier", newTransfer(outsider))
+		}
+		_, _, err = AuthenticateGuest(f.state, "site01", secretHash[:], 0)
+		require.Equal(t, errcode.Denied, errcode.Get(err), "isRepeatedByRestore is %t", isRepeatedByRestore)
+	}
+}

@@ -68,7 +68,7 @@ func hasOriginalOwner(project *pb.Project) bool { return project.OwnerStartIndex
 
 // keepsGuestsOfManagers is hasOriginalOwner for existing guests, which an upgrade to version.V5 does not refuse.
 func keepsGuestsOfManagers(project *pb.Project) bool {
-	return hasOriginalOwner(project) || project.OwnerStartIndex == 0
+	return hasOriginalOwner(project) || project.OwnerStartIndex == 0 && !project.WasTransferred
 }
 
 // checkGuestPolicies returns errcode.Denied unless the site of guest allows guests, and so do each collection of its

@@ -236,6 +236,7 @@ func (n *NameMerger) repeatProjectTransfer(change *pb.NameChange) error {
 	if hasOriginalOwner(project) {
 		project.OwnerStartIndex = 0 // Unknown, as in a project of an earlier version.
 	}
+	project.WasTransferred = project.OwnerStartIndex == 0
 	m := n.newMutation(change)
 	err = errors.Join(m.deleteGrant(&Access{Name: project.Name, Project: project}, change.NewOwner),
 		n.moveName(project.Name, &project.Owner, change.NewOwner))

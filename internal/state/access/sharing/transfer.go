@@ -67,6 +67,9 @@ func (m *mutation) changeOwner(access *Access, newOwner string) (*pb.SharingResu
 		if access.Project.OwnerStartIndex = m.entry.Index; successor.Role >= RoleManager {
 			access.Project.OwnerStartIndex = successor.ManagerStartIndex
 		}
+		if access.Project.OwnerStartIndex == 0 && access.Project.Owner != newOwner {
+			access.Project.WasTransferred = true
+		}
 	}
 	if err := m.deleteGrant(access, newOwner); err != nil {
 		return nil, err
