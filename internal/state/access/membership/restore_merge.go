@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/version"
 )
 
@@ -69,7 +70,7 @@ func MergeSurvivors(
 			m.mergeDepartureTime(site, other, isLater)
 			err := m.mergeRevocations(site, other)
 			if err == nil && isLater {
-				err = m.mergeDisabledUsers(site, other, survivor.State)
+				err = m.mergeDisabledUsers(site, other, survivor, survivors[:i])
 			}
 			if err != nil {
 				return nil, err
@@ -172,12 +173,12 @@ func (m *merger) advanceUser(site *pb.Site, name string) error {
 	return kv.SetMessage(m, key, user)
 }
 
-// mergeDisabledUsers also creates a disabled user whom the restored state lacks. otherState may be nil.
-func (m *merger) mergeDisabledUsers(site, other *pb.Site, otherState kv.Reader) error {
+// mergeDisabledUsers also creates a disabled user whom the restored state lacks. other is site in the registry of survivor.
+func (m *merger) mergeDisabledUsers(site, other *pb.Site, survivor Survivor, newerSurvivors []Survivor) error {
 	userNames := slices.Clone(other.DisabledUsers)
 	// The registry lacks the users that were disabled before federation version 3.
-	if otherState != nil {
-		err := ScanUsers(otherState, site.Name, func(user *pb.User) error {
+	if survivor.State != nil {
+		err := ScanUsers(survivor.State, site.Name, func(user *pb.User) error {
 			if name, _, _ := strings.Cut(user.Address, "@"); user.Disabled {
 				userNames = append(userNames, name)
 			}
@@ -188,6 +189,14 @@ func (m *merger) mergeDisabledUsers(site, other *pb.Site, otherState kv.Reader) 
 		}
 	}
 	for _, name := range userNames {
+		showsEnabled := func(newer Survivor) bool {
+			newerSite := FindSite(newer.Registry, site.Name)
+			return newer.Registry.Version > survivor.Registry.Version && raftgroup.IsSameHistory(newer.Registry.Version, survivor.Registry.Version) &&
+				newerSite.GetId() == site.Id && !slices.Contains(newerSite.DisabledUsers, name)
+		}
+		if slices.Contains(other.DisabledUsers, name) && slices.ContainsFunc(newerSurvivors, showsEnabled) {
+			continue
+		}
 		key, user := getMemberKey(userPrefix, site.Name, name), &pb.User{}
 		if _, err := kv.GetMessage(m, key, user); err != nil {
 			return err

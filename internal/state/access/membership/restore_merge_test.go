@@ -132,3 +132,17 @@ func TestRestoreRevivesNoPermissionToSignIn(t *testing.T) {
 		require.NoError(t, membership.PrepareRestore(state, kv.LogEntry{Index: 1 << 40}, "a"))
 	}
 }
+
+func TestRestoreDoesNotDisableAUserWhomANewerSurvivorShowsEnabled(t *testing.T) {
+	backup, _ := newStateWithUser(t)
+	older, err := membership.GetRegistry(backup)
+	require.NoError(t, err)
+	older.Version, older.Sites[0].DisabledUsers = older.Version+1, []string{"ada"}
+	newer := proto.CloneOf(older)
+	newer.Sites[0].DisabledUsers = nil
+	// A later history may have lost the command that disabled the user.
+	for versionLead, expectedCount := range map[uint64]int{1: 0, 1 << 40: 1} {
+		newer.Version = older.Version + versionLead
+		require.Len(t, mergeSurvivors(t, backup.Clone(), 1<<41, membership.Survivor{Registry: newer}, membership.Survivor{Registry: older}), expectedCount)
+	}
+}
