@@ -53,6 +53,7 @@ func New(runtime *node.Runtime) (node.Service, error) {
 	a.indexer, a.compactor = indexer.NewService(a.registry), compactor.NewService(a.registry)
 	a.originals = originals.NewService(a.indexer)
 	a.regions = regions.NewService(a.originals, a.compactor)
+	a.registry.RepeatNarrowings = a.regions.RepeatLostNarrowings
 	a.jobs = protectjob.NewService(a.originals, a.regions)
 	a.runner = jobrunner.NewRunner(a.registry, a.jobs)
 	pb.RegisterJobRunnerServer(runtime.Server, jobRunnerServer{agent: a})

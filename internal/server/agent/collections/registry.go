@@ -45,6 +45,8 @@ type Registry struct {
 	Publishing           pb.PublishingClient
 	// Observer may be nil. It is set before the registry is used.
 	Observer Observer
+	// RepeatNarrowings may be nil. It is set before the registry is used, and called for a collection that is confirmed.
+	RepeatNarrowings func(ctx context.Context, collection *pb.Collection, accessIndex uint64) error
 	// Lifetime ends when the agent stops.
 	Lifetime context.Context
 	// accessIndex is a log index of the history in which the last epoch began.

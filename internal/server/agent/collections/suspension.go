@@ -28,6 +28,13 @@ func (r *Registry) VerifyNotSuspended(ctx context.Context, current *Epoch, colle
 	case err != nil && !errcode.IsUnimplemented(err): // A core of federation version 3 suspends nothing.
 		return errcode.FromRPC(err)
 	}
+	// A confirmation by sites, or with --without-agent, has not asked this agent.
+	if r.RepeatNarrowings != nil {
+		if err := r.RepeatNarrowings(ctx, collection, r.accessIndex.Load()); err != nil {
+			r.Runtime.Logger.Warn("cannot repeat the narrowings after a restore until the next scan", "collection", collection.Name, "error", err)
+			return ctx.Err()
+		}
+	}
 	r.GetState(collection.Name).confirmedEpoch = current
 	return nil
 }

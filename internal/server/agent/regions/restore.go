@@ -125,6 +125,15 @@ func (s *Service) ApplyRestoreRecord(
 	return sendNarrowings(narrowings, policy.refusals, send)
 }
 
+// RepeatLostNarrowings begins again the recorded narrowings of collection that precede the history of accessIndex.
+func (s *Service) RepeatLostNarrowings(ctx context.Context, collection *pb.Collection, accessIndex uint64) error {
+	request := &pb.RestoreRecordRequest{FirstIndex: accessIndex, AppliesRegions: true}
+	if narrowings, err := s.listLostNarrowings(collection, request); len(narrowings) == 0 || err != nil {
+		return err
+	}
+	return s.ApplyRestoreRecord(ctx, collection, request, func(*pb.RestoreRecord) error { return nil })
+}
+
 // ApplyTransferredRecord is ApplyRestoreRecord for newOwner, who has received the collection of request. This agent can
 // no longer register its region, so a narrower one becomes a rule of its root.
 func (s *Service) ApplyTransferredRecord(
