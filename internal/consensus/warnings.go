@@ -47,12 +47,16 @@ func (n *Node) ListReplicationWarnings() (warnings []*pb.Warning) {
 	}
 	// core_waiting advises `core recover`, which TrustDisk refuses while histories differ.
 	if message := n.describeOtherHistories(); message != "" {
-		addWarning("histories_differ", true, message)
+		addWarning("histories_differ", true, message+UndoAdvice)
 	} else if len(silentSites)+len(aheadSites) > 0 || isBehindWitness {
 		addWarning("core_waiting", true, describeRecovery(silentSites, aheadSites, isBehindWitness))
 	}
 	return warnings
 }
+
+// UndoAdvice ends each warning about two histories, of which no core can tell which one is to stay.
+const UndoAdvice = ". If that restore was a mistake, keep the earlier history: stop every core that follows the restore, " +
+	"and reset those instead"
 
 // describeOtherHistories names the peers of another history and the cores to reset, or returns "".
 func (n *Node) describeOtherHistories() string {

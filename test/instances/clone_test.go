@@ -1,6 +1,7 @@
 package instances
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
 
@@ -58,6 +59,10 @@ func TestClonedStore(t *testing.T) {
 	f.RequireExit(t, 3, f.GetUserProfile(site), selectClone...)
 	f.RunAsAdmin(t, site, selectClone...)
 	f.waitForRefusal(t, clonePath, originalPath)
+	f.waitForStatus(t, func(s status) bool {
+		require.Empty(t, s.findWarning("duplicate_node", fmt.Sprintf("%q is refused", clonePath)), "the selected copy is to be stopped")
+		return true
+	})
 	originalDisks := filepath.Join(f.Directory, "sites", site, "disk*")
 	fenced := listFragments(t, originalDisks)
 	require.Greater(t, len(fenced), len(cloned))

@@ -85,6 +85,7 @@ func (f *federation) waitForHistoryWarning(sites []string, cause string) {
 				if warning.Kind == "histories_differ" {
 					require.True(f.t, warning.Critical)
 					require.Contains(f.t, warning.Message, "'fedstore core reset'")
+					require.Contains(f.t, warning.Message, "If that restore was a mistake")
 					message = warning.Message
 				}
 			}

@@ -64,8 +64,11 @@ func (r releaseJSON) formatProgress() string {
 
 func formatPreserved(status *pb.FederationStatus) string {
 	restore := toRestoreJSON(status)
-	if restore == nil || restore.PreservedCount == 0 {
+	if restore == nil || restore.PreservedCount == 0 && restore.Released {
 		return ""
+	}
+	if restore.PreservedCount == 0 {
+		return "Preserved:      every stripe and backup from before the last restore; " + restore.formatProgress() + "\n"
 	}
 	return fmt.Sprintf("Preserved:      %d fragments (%s) that the restored metadata lacks; %s\n",
 		restore.PreservedCount, humanize.IBytes(restore.PreservedBytes), restore.formatProgress())

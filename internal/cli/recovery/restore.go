@@ -122,6 +122,7 @@ pending releases are cancelled: no copy is deleted until its owner repeats 'unpr
 next steps:
   1. start this core; at every other site, run 'fedstore core reset' and start the core
   2. each site's administrator runs 'fedstore restore status' and 'fedstore restore confirm', with --config of its gateway
-  3. each owner runs 'fedstore restore status', repeats lost changes, and runs 'fedstore restore confirm' and 'protect'`)
+  3. each owner runs 'fedstore restore status', repeats lost changes, and runs 'fedstore restore confirm' and 'protect'
+  4. administrators run 'fedstore stripe approve-release', as 'fedstore status' shows; until then, no earlier stripe is deleted`)
 	return text.String()
 }

@@ -88,7 +88,8 @@ func installAuthority(ctx context.Context, environment *command.Environment, nod
 		return err
 	}
 	if len(candidates) == 0 {
-		return errcode.New(errcode.Invalid, "site %s has no new authority; run this without --install first", node.Site)
+		return errcode.New(errcode.Invalid, "site %s has no new authority: if an earlier --install has ended, start the nodes; "+
+			"otherwise run this without --install first", node.Site)
 	}
 	authority, registry, err := findApprovedAuthority(ctx, node, state, candidates)
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/timing"
+	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
@@ -144,7 +145,8 @@ func (s *service) listHistoryWarnings() []*pb.Warning {
 		return nil
 	}
 	return []*pb.Warning{{Kind: "histories_differ", IsCritical: true, Message: "the cores of the lost sites " + sites +
-		" run with a history from before the last 'fedstore core restore'; stop them, and run 'fedstore core reset' there"}}
+		" run with a history from before the last 'fedstore core restore'; stop them, and run 'fedstore core reset' there" +
+		consensus.UndoAdvice}}
 }
 
 // hasLeftHistory reports whether the core of site answers, and is empty or follows a history before cachedVersion.

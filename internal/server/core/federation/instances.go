@@ -46,6 +46,8 @@ type instanceService struct {
 }
 
 type refusal struct {
+	node      principal.Principal
+	claimant  *pb.Instance
 	warning   *pb.Warning
 	expiresAt time.Time
 }
@@ -112,8 +114,7 @@ func (s *instanceService) ClaimEpoch(ctx context.Context, claim *pb.ClaimEpochRe
 	if record, err = membership.GetNodeRecord(state, caller); err != nil {
 		return nil, err
 	}
-	isChosen := claim.Instance.Id == record.Holder.GetId() || principal.GetCopyID(claim.Instance) == record.SelectedCopyId
-	if !isChosen && (membership.IsFenced(record, caller.Role, claim) || s.isHolderAlive(ctx, caller, record, claim)) {
+	if !isInstanceChosen(record, claim.Instance) && (membership.IsFenced(record, caller.Role, claim) || s.isHolderAlive(ctx, caller, record, claim)) {
 		return s.refuseClaim(caller, record.Holder, claim.Instance), nil
 	}
 	if ctx.Err() != nil {
@@ -193,14 +194,22 @@ func (s *instanceService) refuseClaim(node principal.Principal, holder, claimant
 	key := node.String() + copyID
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.refusals[key] = refusal{&pb.Warning{Kind: "duplicate_node", Message: message}, time.Now().Add(refusalLifetime)}
+	s.refusals[key] = refusal{node, claimant, &pb.Warning{Kind: "duplicate_node", Message: message}, time.Now().Add(refusalLifetime)}
 	return &pb.ClaimEpochResponse{Refusal: message, Holder: holder}
+}
+
+// isInstanceChosen reports whether instance holds the epoch of record, or is of the selected copy.
+func isInstanceChosen(record *pb.NodeRecord, instance *pb.Instance) bool {
+	return instance.Id == record.Holder.GetId() || principal.GetCopyID(instance) == record.SelectedCopyId
 }
 
 func (s *instanceService) listWarnings() (warnings []*pb.Warning) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	maps.DeleteFunc(s.refusals, func(_ string, entry refusal) bool { return time.Now().After(entry.expiresAt) })
+	maps.DeleteFunc(s.refusals, func(_ string, entry refusal) bool {
+		record, err := membership.GetNodeRecord(s.core.replica.GetReader(raftgroup.Access), entry.node)
+		return time.Now().After(entry.expiresAt) || err == nil && isInstanceChosen(record, entry.claimant)
+	})
 	for _, key := range slices.Sorted(maps.Keys(s.refusals)) {
 		warnings = append(warnings, s.refusals[key].warning)
 	}
