@@ -2,14 +2,10 @@ package suspension
 
 import (
 	"errors"
-	"fmt"
-	"io"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
@@ -23,26 +19,15 @@ func TestReturningAgentRepeatsTheNarrowingsOfAConfirmationWithoutIt(t *testing.T
 	f.restoreBackup(backup)
 	f.confirmSites(allSites...)
 	f.runAs(ownerSite, "restore", "confirm", "--keep-sharing", "--without-agent")
-	client := pb.NewSuspensionClient(f.openProfile(f.GetUserProfile(ownerSite)).Core)
-	findNarrowRule := func() error {
-		pages, err := client.DescribeCollection(t.Context(), &pb.DescribeCollectionRequest{Collection: "data"})
-		for err == nil {
-			var page *pb.CollectionDetails
-			page, err = pages.Recv()
-			if slices.ContainsFunc(page.GetRegions(), func(rule *pb.PathRegion) bool { return rule.Region == "narrow" }) {
-				return nil
-			}
-		}
-		return err
-	}
+	require.Empty(t, f.listRegionRules())
+	require.NoError(t, f.StartTarget(t.Context(), ownerSite+"-agent"))
 	simtest.WaitUntil(t, func() error {
-		if err := findNarrowRule(); !errors.Is(err, io.EOF) {
-			return fmt.Errorf("the listing of the restored rules has ended with %w, expected io.EOF", err)
+		if len(f.listRegionRules()) == 0 {
+			return errors.New("the cores have no region rule")
 		}
 		return nil
 	})
-	require.NoError(t, f.StartTarget(t.Context(), ownerSite+"-agent"))
-	simtest.WaitUntil(t, findNarrowRule)
+	require.Equal(t, []pathRecord{{Path: "file", Region: "narrow"}}, f.listRegionRules())
 }
 
 // An expected failure: see journal/leads/restore.md.

@@ -89,6 +89,8 @@ type State struct {
 	isRegistrationUnconfirmed bool
 	// confirmedEpoch is the last in which the collection was not suspended. The update lock guards it.
 	confirmedEpoch *Epoch
+	// Repetition orders the repetitions of narrowings after a restore.
+	Repetition Repetition
 }
 
 // NewRegistry returns a registry without collections. The first epoch lists them.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -12,6 +13,12 @@ import (
 )
 
 var ErrSuspended = errors.New("it was not scanned")
+
+// Repetition has a log index of the history in which a collection's recorded narrowings were last begun again.
+type Repetition struct {
+	Mutex    sync.Mutex
+	LogIndex uint64
+}
 
 // VerifyNotSuspended fails with ErrSuspended until the owner has confirmed collection after a restore. The core would
 // refuse its batches, and so end the epoch of the other collections. It requires the update lock.

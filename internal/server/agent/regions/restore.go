@@ -64,6 +64,18 @@ func (p *Policy) deleteReplacedNarrowing(ctx context.Context) error {
 // protect does so until the owner confirms them again, because a core of federation version 3 lets a request cancel them.
 // The paths of a refused one are added to p.refusals.
 func (p *Policy) repeatNarrowings(ctx context.Context) error {
+	last := p.service.lockRepetition(p.collection)
+	defer last.Mutex.Unlock()
+	return p.repeatLockedNarrowings(ctx, last)
+}
+
+func (s *Service) lockRepetition(collection *pb.Collection) *collections.Repetition {
+	last := &s.registry.GetState(collection.Name).Repetition
+	last.Mutex.Lock()
+	return last
+}
+
+func (p *Policy) repeatLockedNarrowings(ctx context.Context, last *collections.Repetition) error {
 	record, hasRepeated := &pb.AgentNarrowings{}, false
 	if err := p.service.registry.ReadRecord(p.getNarrowingsFileName(), record); err != nil {
 		return err
@@ -81,6 +93,7 @@ func (p *Policy) repeatNarrowings(ctx context.Context) error {
 	if !hasRepeated {
 		return nil
 	}
+	last.LogIndex = p.getRules().LogIndex
 	_, err := p.requestRegions(ctx, nil, 0)
 	return err
 }
@@ -125,13 +138,21 @@ func (s *Service) ApplyRestoreRecord(
 	return sendNarrowings(narrowings, policy.refusals, send)
 }
 
-// RepeatLostNarrowings begins again the recorded narrowings of collection that precede the history of accessIndex.
+// RepeatLostNarrowings begins again the recorded narrowings of collection that precede the history of accessIndex. It does
+// nothing once a command has done so, since it could replace the pending rule of that command.
 func (s *Service) RepeatLostNarrowings(ctx context.Context, collection *pb.Collection, accessIndex uint64) error {
-	request := &pb.RestoreRecordRequest{FirstIndex: accessIndex, AppliesRegions: true}
-	if narrowings, err := s.listLostNarrowings(collection, request); len(narrowings) == 0 || err != nil {
+	last := s.lockRepetition(collection)
+	defer last.Mutex.Unlock()
+	narrowings, err := s.listLostNarrowings(collection, &pb.RestoreRecordRequest{FirstIndex: accessIndex})
+	if len(narrowings) == 0 || err != nil || raftgroup.IsSameHistory(last.LogIndex, accessIndex) {
 		return err
 	}
-	return s.ApplyRestoreRecord(ctx, collection, request, func(*pb.RestoreRecord) error { return nil })
+	policy := s.NewPolicy(&pb.ProtectRequest{Name: collection.Name}, &Target{Collection: collection})
+	policy.refusals = &regionRefusals{}
+	if _, err := policy.requestRegions(ctx, nil, 0); err != nil {
+		return err
+	}
+	return policy.repeatLockedNarrowings(ctx, last)
 }
 
 // ApplyTransferredRecord is ApplyRestoreRecord for newOwner, who has received the collection of request. This agent can
