@@ -15,7 +15,6 @@ record of several blocks in the stripe.
 **Cost.** 16 bytes for each span in a trace, and one lookup for each trace that is written. An earlier trace can move unrelated
 files into the narrower region.
 
-**Not changed.** An ordinary compaction between the replacement and the narrowing moves the record of the earlier version without
-the trace.
+**Sibling.** [A compaction between the replacement and the narrowing](compaction_hides_shared_blocks_from_narrowing.md).
 
 **Tests.** `TestNarrowingMovesTheRecordsThatAReplacedBlobHasShared`, `narrowing_leaves_reused_blocks_outside_region.py`.

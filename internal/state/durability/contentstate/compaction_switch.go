@@ -192,7 +192,7 @@ func (s *stripeSwitch) saveSwitch(command *pb.SwitchStripesCommand) error {
 			}
 		}
 	}
-	if err := errors.Join(s.saveMovedCopies(), s.saveMovedBlobs()); err != nil {
+	if err := errors.Join(s.saveMovedCopies(), s.saveMovedBlobs(), s.copyTracesToTargets()); err != nil {
 		return err
 	}
 	for i, source := range s.sources {

@@ -164,6 +164,23 @@ func (t *targetTable) locateRange(blobRange *pb.BlobRange) (_ *pb.BlobRange, mas
 	return located, run.maskedKey
 }
 
+// intersectRange returns the parts of blobRange that the targets have, at their positions there. It records no request.
+func (t *targetTable) intersectRange(blobRange *pb.BlobRange) (parts []*pb.BlobRange) {
+	start, end := uint64(blobRange.OriginOffset), getOriginEnd(blobRange)
+	first, _ := slices.BinarySearchFunc(t.runs, start+1, func(run movedRun, minEnd uint64) int {
+		return cmp.Or(cmp.Compare(run.OriginStripeId, blobRange.OriginStripeId), cmp.Compare(getOriginEnd(run.BlobRange), minEnd))
+	})
+	for _, run := range t.runs[first:] {
+		if run.OriginStripeId != blobRange.OriginStripeId || uint64(run.OriginOffset) >= end {
+			break
+		}
+		if partStart, partEnd := max(start, uint64(run.OriginOffset)), min(end, getOriginEnd(run.BlobRange)); partStart < partEnd {
+			parts = append(parts, SliceRange(run.BlobRange, partStart, partEnd))
+		}
+	}
+	return parts
+}
+
 // locateExtent returns the extent in a target that has the blocks of item, or nil.
 func (t *targetTable) locateExtent(item *pb.PackItem) *pb.Extent {
 	extent := t.extents[getExtentKey(item)]

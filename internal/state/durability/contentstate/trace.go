@@ -8,6 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 )
 
@@ -40,7 +41,7 @@ func (t *Transaction) saveHashTrace(collectionID uint64, hash []byte, stripeID u
 // saveTracedSpans adds ranges, which blob is about to lose, to its hash traces. Reused blocks are in the records of other
 // hashes, so no item tells which bytes of a stripe the blob had.
 func (t *Transaction) saveTracedSpans(blob *Blob, ranges []*pb.BlobRange) error {
-	if t.Entry.Version < version.V5 || !blob.Blob.HasMoreRanges {
+	if t.Entry.Version < version.V5 || !blob.Blob.HasMoreRanges && blob.Size <= content.BlockSize {
 		return nil
 	}
 	for _, stripeID := range ListRangeStripeIDs(ranges) {
@@ -48,10 +49,9 @@ func (t *Transaction) saveTracedSpans(blob *Blob, ranges []*pb.BlobRange) error 
 		if err != nil {
 			return err
 		}
-		for _, blobRange := range ranges {
-			if GetRangeStripeID(blobRange) == stripeID {
-				spans = append(spans, getRangeSpan(blobRange))
-			}
+		inStripe := slices.DeleteFunc(slices.Clone(ranges), func(blobRange *pb.BlobRange) bool { return GetRangeStripeID(blobRange) != stripeID })
+		for _, blobRange := range inStripe {
+			spans = append(spans, getRangeSpan(blobRange))
 		}
 		var value []byte
 		for _, merged := range mergeSpans(spans) {
@@ -60,11 +60,14 @@ func (t *Transaction) saveTracedSpans(blob *Blob, ranges []*pb.BlobRange) error 
 		if err := t.SetValue(keyspace.AppendNumbers(encodeHashTracePrefix(blob.CollectionID, blob.Hash), stripeID), value); err != nil {
 			return err
 		}
+		if err := t.saveOriginTrace(blob, stripeID, inStripe); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// loadTracedSpans returns nothing for a blob of one record, and for a trace from before version.V5.
+// loadTracedSpans returns nothing for a blob of one block, and for a trace from before version.V5.
 func loadTracedSpans(reader kv.Reader, collectionID uint64, hash []byte, stripeID uint64) (spans []span, _ error) {
 	value, _, err := reader.Get(keyspace.AppendNumbers(encodeHashTracePrefix(collectionID, hash), stripeID))
 	for bounds := range slices.Chunk(keyspace.DecodeNumbers(value), 2) {

@@ -66,7 +66,7 @@ const (
 	PrefixBlob     = 'B' // COLLECTION HASH → StoredBlob; COLLECTION HASH ORIGIN_STRIPE → Blob with only ranges
 	PrefixBlobUser = 'N' // STRIPE HASH → the origin stripes of the blob's ranges in STRIPE; see NeedsUserKey
 	PrefixBlobPart = 'P' // COLLECTION HASH STRIPE OFFSET → BlobPart
-	PrefixTrace    = 'C' // COLLECTION # HASH STRIPE → (START END)*; COLLECTION / PATH 0 STRIPE → empty
+	PrefixTrace    = 'C' // COLLECTION # HASH STRIPE → (START END)*; COLLECTION $ STRIPE HASH STRIPE → (ORIGIN START END)*; COLLECTION / PATH 0 STRIPE → empty
 )
 
 // The keys of compaction.
