@@ -10,7 +10,7 @@
 a project pinned through an earlier release, and `project add` does not pin one from the last snapshot.
 
 **Not chosen.** Following the inode fails for a file that the scan never examined. SMB1's `cifsXXXX` is also an ordinary name,
-such as `cifs2024`, which nobody could then save.
+such as `cifs2024`, so it [fails by name](smb1_shares_replaced_open_file.md) instead.
 
 **Not covered.** A copy that an earlier release saved stays readable until `unprotect`. Only FUSE was run.
 

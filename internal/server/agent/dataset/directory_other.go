@@ -43,6 +43,7 @@ func (*Directory) WaitForWrites(File, int64) bool     { return false }
 func (File) MayBeOffline() bool                       { return false }
 func (File) IsSparse() bool                           { return false }
 func (File) IsHole(int64, int) bool                   { return false }
+func (*Directory) IsSMB1() bool                       { return false }
 func (*Directory) IsLocal() bool                      { return false }
 func (*Directory) GetBirthTime(string) time.Time      { return time.Time{} }
 func (*Directory) GetMountSessionID(string) string    { return "" }

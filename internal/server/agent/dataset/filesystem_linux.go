@@ -25,6 +25,7 @@ type fileSystemTraits struct {
 	isInMemory bool
 	// syncsOnSeek is set if SEEK_DATA in a dirty file waits for the whole file system to be written.
 	syncsOnSeek bool
+	isSMB1      bool
 }
 
 func getFileSystemTraits(descriptor int) fileSystemTraits {
@@ -49,6 +50,8 @@ func getTypeTraits(magic uint32) fileSystemTraits {
 		return fileSystemTraits{ctimeSupport: CtimeUnreliable, hasPersistentInodes: true, isLocal: true, isInMemory: true}
 	case unix.RAMFS_MAGIC, unix.HUGETLBFS_MAGIC:
 		return fileSystemTraits{ctimeSupport: CtimeUnreliable, isLocal: true, isInMemory: true}
+	case unix.CIFS_SUPER_MAGIC: // Later dialects have SMB2_SUPER_MAGIC.
+		return fileSystemTraits{isSMB1: true}
 	case unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC:
 		return fileSystemTraits{ctimeSupport: CtimeUnreliable, isLocal: true}
 	}
@@ -66,6 +69,9 @@ func (d *Directory) HasPersistentInodes() bool { return d.getTraits().hasPersist
 
 // IsLocal reports whether this kernel, and so this machine's clock, is known to manage the file system of d.
 func (d *Directory) IsLocal() bool { return d.getTraits().isLocal }
+
+// IsSMB1 reports whether d is on a mount of that protocol.
+func (d *Directory) IsSMB1() bool { return d.getTraits().isSMB1 }
 
 // GetCtimeSupport classifies the file system of d by its type.
 func (d *Directory) GetCtimeSupport() CtimeSupport { return d.getTraits().ctimeSupport }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io/fs"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
@@ -40,6 +42,12 @@ type examiner struct {
 	fileCount, totalBytes, changedCount uint64
 }
 
+// isOnSMB1 is a variable for the tests, which cannot mount that protocol.
+var isOnSMB1 = (*dataset.Directory).IsSMB1
+
+var errUnlinkedOnSMB1 = errcode.New(errcode.Conflict, "SMB1 gives such a name to a file that is deleted or replaced while it "+
+	"is open, which may be an excluded one: close that file, or rename or exclude this one")
+
 // examinePath handles path, whose record is old or nil, or adds it to e.pending or e.deferred. It
 // returns only errors of the cache.
 func (e *examiner) examinePath(path string, old *statcache.Record) error {
@@ -70,6 +78,9 @@ func (e *examiner) examinePath(path string, old *statcache.Record) error {
 		e.addResult(path, old, nil)
 	case isDirectory:
 		return e.examineDirectory(path, stat, old)
+	case stat.Type == pb.EntryType_ENTRY_TYPE_FILE && names.MayBeUnlinkedOnSMB1(name) && isOnSMB1(e.directory):
+		e.reportDirectory(path, errUnlinkedOnSMB1)
+		e.addResult(path, old, old)
 	case old != nil && old.Type.IsDirectory() && e.withholdDeletion(path, old):
 	case e.shouldCapture(path, stat), e.mayHideWrites(stat) && (e.Mode != ModeCount || isReadForCount(stat, old)):
 		e.pending = append(e.pending, pendingPath{knownPath: knownPath{path, old}, stat: stat})

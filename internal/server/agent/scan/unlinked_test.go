@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/statcache"
 )
 
@@ -27,4 +28,22 @@ func TestFileThatWasUnlinkedWhileOpenIsNotIndexed(t *testing.T) {
 	}
 	require.NoError(t, f.runScan(Job{}))
 	require.ElementsMatch(t, append(ordinaryNames, "indexed"), slices.Collect(maps.Keys(f.index)))
+}
+
+func TestFileThatMayBeUnlinkedOnSMB1FailsByName(t *testing.T) {
+	f := newFixture(t, "kept")
+	for _, name := range []string{"cifs1f", "cifs2024", "cifs", "cifs01", "cifs12345", "cifsA", "cifs3/a"} {
+		f.writeFile(name, 1, 1)
+	}
+	isOnSMB1 = func(*dataset.Directory) bool { return true }
+	err := f.runScan(Job{})
+	isOnSMB1 = (*dataset.Directory).IsSMB1
+	require.NoError(t, err)
+	require.ElementsMatch(t, []string{"cifs1f", "cifs2024"}, f.failures)
+	require.NotContains(t, f.index, "cifs1f")
+	require.NotContains(t, f.index, "cifs2024")
+	require.Subset(t, slices.Collect(maps.Keys(f.index)), []string{"cifs", "cifs01", "cifs12345", "cifsA", "cifs3/a"})
+
+	require.NoError(t, f.runScan(Job{}))
+	require.Contains(t, f.index, "cifs2024", "on other file systems the name is ordinary")
 }
