@@ -13,6 +13,4 @@ a failover they could omit a directory that has files.
 
 **Status: open.** An extra empty prefix is less harmful. A bounded fix needs a count of regular files for each directory of the index.
 
-**Test.** `test/reproductions/other/s3_lists_prefix_without_objects.py`, an expected failure.
-
-The S3 page now states this behaviour, and the script is deleted.
+**Test.** `TestS3OmitsAPrefixWithoutObjects`, an expected failure.
