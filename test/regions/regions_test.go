@@ -158,6 +158,7 @@ var testCases = []struct {
 	{"a rename refuses an unrelated narrowing", testRefusedNarrowingOfRenamedDirectory},
 	{"a rename into an unrelated region can be undone", testUndoneRename},
 	{"a hard link is not a rename", testHardLinksInTwoRegions},
+	{"a rename before any scan keeps the region", testDirectoryRenamedBeforeAnyScan},
 }
 
 func TestRegions(t *testing.T) {

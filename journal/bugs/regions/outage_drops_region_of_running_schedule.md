@@ -12,7 +12,10 @@ has yet to succeed.
 
 **Cost.** The rule stays pending after the schedule is cancelled, as after an interrupted narrowing.
 
-**Not changed.** For a project, and for the targets of links, the region applies from the first run. For the path of a
+**Not changed.** For the targets of links, the region applies from the first run. For the path of a
 collection, the core applies it to uploads as soon as the schedule is accepted.
+
+**A wrong guess.** The known issues listed the same gap for a project's schedule. A fix was built, and dropped when its test found that
+`--every` refuses a project, as it did in 359f116d. `TestJobEndsAsItsProtectWouldHave` has that refusal.
 
 **Tests.** `TestScheduleCancelsNoRule`, `TestRefusalKeepsThePendingRuleOfASchedule`, `outage_drops_region_of_running_schedule.py`.

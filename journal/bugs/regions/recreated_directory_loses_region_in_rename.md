@@ -10,6 +10,6 @@
 
 **Cost.** A map lookup for each change, and a write of the record after a scan that finds a new inode. Not timed.
 
-**Not changed.** A directory that no scan has seen at the restricted path has no region.
+**Sibling.** [A directory that no scan has seen at the restricted path](directory_renamed_before_any_scan_has_no_region.md).
 
 **Tests.** `TestRegions//a_rename_keeps_the_region_of_each_rotated_directory`, `recreated_directory_loses_region_in_rename.py`.

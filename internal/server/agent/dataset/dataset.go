@@ -81,6 +81,9 @@ type Event struct {
 	IsRemoval bool
 	// IsRenameTarget is set if an entry was renamed to Path.
 	IsRenameTarget bool
+	IsCreation     bool
+	// RenameID, unless 0, pairs the events for the two paths of a rename. That for the former path is the first.
+	RenameID uint32
 	// ReachedLimit, if set, names the limit past which directories are not watched. The event is then no change.
 	ReachedLimit string
 }

@@ -30,6 +30,7 @@ func (File) ReadAt([]byte, int64) (int, error)              { return 0, errUnsup
 func (File) Close() error                                   { return errUnsupported }
 func NewWatcher(func(Event)) (*Watcher, error)              { return nil, errUnsupported }
 func (*Watcher) AddDirectory(*Directory, string)            {}
+func FlushEvents()                                          {}
 func (*Watcher) Close()                                     {}
 
 func (*Directory) GetFreshStat(string) (Stat, error)  { return Stat{}, errUnsupported }

@@ -40,6 +40,9 @@ var notifier struct {
 	descriptor int
 	// watchers holds the users of each watch descriptor. Nested collections share directories.
 	watchers map[int32][]*Watcher
+	// readMutex guards buffer, keeps the events in order, and is locked before mutex.
+	readMutex sync.Mutex
+	buffer    [eventBufferSize]byte
 }
 
 // openNotifier requires notifier.mutex.
@@ -118,35 +121,68 @@ func (w *Watcher) reportLimit(limit string) {
 
 // readEvents runs until the process ends.
 func readEvents(file *os.File) {
-	buffer, order := make([]byte, eventBufferSize), binary.NativeEndian
+	connection, _ := file.SyscallConn() // It fails only for a nil file.
 	for {
-		size, _ := file.Read(buffer) // It fails only for a buffer that is smaller than one event.
-		// Each record is a watch descriptor, a mask, a cookie and a name size, then the padded name.
-		for records := buffer[:size]; len(records) > 0; {
-			end := unix.SizeofInotifyEvent + order.Uint32(records[12:])
-			name := bytes.TrimRight(records[unix.SizeofInotifyEvent:end], "\x00")
-			dispatchEvent(int32(order.Uint32(records)), order.Uint32(records[4:]), string(name))
-			records = records[end:]
-		}
+		var size int
+		_ = connection.Read(func(descriptor uintptr) bool {
+			size = dispatchQueuedEvents(int(descriptor))
+			return size > 0
+		})
 		if size < eventBufferSize/2 {
 			time.Sleep(coalescingDelay)
 		}
 	}
 }
 
-func dispatchEvent(watch int32, mask uint32, name string) {
+// FlushEvents returns once each Watcher has visited the events that the kernel had queued at the call.
+func FlushEvents() {
+	notifier.mutex.Lock()
+	descriptor, isOpen := notifier.descriptor, notifier.watchers != nil
+	notifier.mutex.Unlock()
+	if !isOpen {
+		return
+	}
+	queuedSize, _ := unix.IoctlGetUint32(descriptor, unix.TIOCINQ) // FIONREAD
+	// Even for an empty queue, one call waits for a concurrent one.
+	for remainingSize := int(queuedSize); ; {
+		size := dispatchQueuedEvents(descriptor)
+		if remainingSize -= size; size == 0 || remainingSize <= 0 {
+			return
+		}
+	}
+}
+
+// dispatchQueuedEvents handles up to eventBufferSize bytes without waiting for any, and returns their number.
+func dispatchQueuedEvents(descriptor int) (size int) {
+	notifier.readMutex.Lock()
+	defer notifier.readMutex.Unlock()
+	size, err := unix.Read(descriptor, notifier.buffer[:])
+	if err != nil {
+		return 0 // The queue is empty.
+	}
+	// Each record is a watch descriptor, a mask, a cookie and a name size, then the padded name.
+	for records, order := notifier.buffer[:size], binary.NativeEndian; len(records) > 0; {
+		end := unix.SizeofInotifyEvent + order.Uint32(records[12:])
+		name := bytes.TrimRight(records[unix.SizeofInotifyEvent:end], "\x00")
+		dispatchEvent(int32(order.Uint32(records)), order.Uint32(records[4:]), order.Uint32(records[8:]), string(name))
+		records = records[end:]
+	}
+	return size
+}
+
+func dispatchEvent(watch int32, mask, cookie uint32, name string) {
 	notifier.mutex.Lock()
 	defer notifier.mutex.Unlock()
 	if mask&unix.IN_Q_OVERFLOW != 0 {
 		// Each Watcher is told through its root.
 		for watch, watchers := range notifier.watchers {
 			for _, w := range watchers {
-				w.reportEvent(watch, mask, "")
+				w.reportEvent(watch, mask, 0, "")
 			}
 		}
 	}
 	for _, w := range notifier.watchers[watch] {
-		w.reportEvent(watch, mask, name)
+		w.reportEvent(watch, mask, cookie, name)
 		if mask&unix.IN_IGNORED != 0 {
 			delete(w.paths, watch)
 			delete(notifier.watchers, watch)
@@ -154,7 +190,7 @@ func dispatchEvent(watch int32, mask uint32, name string) {
 	}
 }
 
-func (w *Watcher) reportEvent(watch int32, mask uint32, name string) {
+func (w *Watcher) reportEvent(watch int32, mask, cookie uint32, name string) {
 	switch directory := w.paths[watch]; {
 	case directory == "" && mask&(unix.IN_Q_OVERFLOW|unix.IN_IGNORED|unix.IN_MOVE_SELF) != 0:
 		w.visit(Event{IsSubtree: true})
@@ -163,6 +199,7 @@ func (w *Watcher) reportEvent(watch int32, mask uint32, name string) {
 			Path:      JoinPath(directory, name),
 			IsSubtree: mask&unix.IN_ISDIR != 0 && mask&(unix.IN_CREATE|unix.IN_DELETE|unix.IN_MOVE) != 0,
 			IsRemoval: mask&unix.IN_DELETE != 0, IsRenameTarget: mask&unix.IN_MOVED_TO != 0,
+			IsCreation: mask&unix.IN_CREATE != 0, RenameID: cookie,
 		})
 	}
 }

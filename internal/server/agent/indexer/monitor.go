@@ -159,6 +159,9 @@ func (m *monitor) handleEvent(event dataset.Event) {
 	if event.IsSubtree {
 		scope = scan.ScopeSubtree
 	}
+	if event.IsSubtree && event.Path != "" {
+		m.Indexer.ObserveDirectoryEvent(m.Name, event)
+	}
 	if !event.IsRenameTarget || len(event.Path) > names.MaxPathSize || !m.queue.AddRenameTarget(event.Path, scope) {
 		m.addChange(event.Path, scope)
 	}

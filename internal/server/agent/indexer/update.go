@@ -44,6 +44,9 @@ type Service struct {
 	metrics                    metrics
 	// BeginScanObserver may be replaced before the first scan.
 	BeginScanObserver ScanObserver
+	// ObserveDirectoryEvent may be replaced likewise. It receives, in order, the notifications that a directory has
+	// appeared or vanished, and must not block.
+	ObserveDirectoryEvent func(collectionName string, event dataset.Event)
 
 	mutex sync.Mutex
 	// updaters holds, by collection name, the state of its scans.
@@ -60,6 +63,7 @@ func NewService(registry *collections.Registry) *Service {
 		metrics:       newMetrics(runtime.Metrics),
 	}
 	registry.Observer, x.BeginScanObserver = x, ignoreScan
+	x.ObserveDirectoryEvent = func(string, dataset.Event) {}
 	return x
 }
 

@@ -2,6 +2,7 @@ package regions
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -49,6 +50,10 @@ func (p *Policy) recordInodes(ctx context.Context, rules *ruleSet, observed obse
 	err := p.service.registry.UpdateRecord(p.getInodesFileName(), record, func() {
 		prunablePaths = newInodeHistory(record, rules, p.service.registry.IsRegionInside).addObservations(observed)
 	})
+	if err == nil && rules != nil {
+		dataset.FlushEvents() // A creation that precedes a rule must not count for it.
+		p.service.getCreationTracker(p.collection.Name).setTrackedPaths(listTrackedPaths(record))
+	}
 	if err != nil || len(prunablePaths) == 0 {
 		return err
 	}
@@ -98,7 +103,9 @@ func (p *Policy) loadTrackedInodes() (observedInodes, error) {
 	if err := s.registry.ReadRecord(p.getInodesFileName(), record); err != nil {
 		return nil, err
 	}
-	for _, path := range listTrackedPaths(record) {
+	paths := listTrackedPaths(record)
+	s.getCreationTracker(p.collection.Name).setTrackedPaths(paths)
+	for _, path := range paths {
 		tracked[path] = nil
 	}
 	for _, entry := range record.Entries {
@@ -140,7 +147,7 @@ func (s *Service) beginScanObserver(ctx context.Context, collection *pb.Collecti
 		if slices.ContainsFunc(paths, func(path string) bool { return observed[path] != nil && !isSameInode(tracked[path], observed[path]) }) {
 			err = p.recordInodes(ctx, nil, observed)
 		}
-		if err != nil {
+		if err = errors.Join(err, p.recordCreatedDirectories(ctx)); err != nil {
 			s.runtime.Logger.Warn("the inodes of restricted paths were not recorded", "collection", collection.Name, "error", err)
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/server/agent/collections"
 	"github.com/fedstore/fedstore/internal/server/agent/compactor"
+	"github.com/fedstore/fedstore/internal/server/agent/dataset"
 	"github.com/fedstore/fedstore/internal/server/agent/indexer"
 	"github.com/fedstore/fedstore/internal/server/agent/linktree"
 	"github.com/fedstore/fedstore/internal/server/agent/originals"
@@ -38,6 +39,8 @@ type Service struct {
 	trackedInodesMutex sync.Mutex
 	// trackedInodesByName caches the results of loadTrackedInodes.
 	trackedInodesByName map[string]observedInodes
+	// creationsByName has a *creationTracker for each collection.
+	creationsByName sync.Map
 }
 
 // NewService returns a service that moves data with compactions, and saves shared files from reads. It must precede
@@ -48,6 +51,7 @@ func NewService(reads *originals.Service, compactions *compactor.Service) *Servi
 		trackedInodesByName: map[string]observedInodes{}, memory: protect.NewMemoryBudget(),
 	}
 	s.indexer.BeginScanObserver = s.beginScanObserver
+	s.indexer.ObserveDirectoryEvent = func(name string, event dataset.Event) { s.getCreationTracker(name).observeEvent(event) }
 	return s
 }
 

@@ -20,7 +20,6 @@ func (r *RegionRules) ListScheduledRegions() (schedules []*pb.JobOptions, _ erro
 }
 
 // ApplyScheduledRegions narrows required for path, because a schedule may wait long for the run that begins its rule.
-// The files of a project are unknown until then.
 func (r *RegionRules) ApplyScheduledRegions(schedules []*pb.JobOptions, required string, path []byte) string {
 	for _, options := range schedules {
 		if !options.IsForProject && names.IsWithin(path, options.Path) && r.IsInside(options.Region, required) {
