@@ -114,6 +114,9 @@ func (r *readReservation) reserveBytes(ctx context.Context, descriptor dataset.F
 	return err
 }
 
+// blocksOtherCapture reports whether a call of reserveBytes waits, which makes the semaphore refuse even 0 bytes.
+func (r *readReservation) blocksOtherCapture() bool { return !r.reading.TryAcquire(0) }
+
 func (r *readReservation) releaseBytes() {
 	r.reading.Release(r.size)
 	r.size = 0
@@ -135,7 +138,7 @@ func (e *examiner) captureFile(
 ) (*statcache.Record, error) {
 	reservation := &readReservation{reading: e.Captures.reading}
 	defer reservation.releaseBytes()
-	stat, data, err := e.readUnderLease(ctx, descriptor, reservation)
+	stat, data, err := e.readUnderLease(ctx, descriptor, descriptor, reservation)
 	isUnstable := data == nil && err == nil && e.Captures.unleasedPaths[path]
 	if isUnstable {
 		if err := reservation.reserveBytes(ctx, descriptor); err != nil {
@@ -168,31 +171,35 @@ func (e *examiner) captureFile(
 	return record, nil
 }
 
-// readUnderLease returns nil data if it gets no lease, or if the file is too large.
+// readUnderLease returns nil data if it gets no lease, or if the file is too large. file reads descriptor. It uses the first
+// lease that it gets, since the writer may not close the file again before leaseTimeout.
 func (e *examiner) readUnderLease(
-	ctx context.Context, descriptor dataset.File, reservation *readReservation,
+	ctx context.Context, descriptor dataset.File, file io.ReaderAt, reservation *readReservation,
 ) (stat dataset.Stat, data []byte, err error) {
-	deadline := time.Now().Add(leaseTimeout)
+	if err := reservation.reserveBytes(ctx, descriptor); err != nil {
+		return stat, nil, err
+	}
 	var buffer []byte
+	if reservation.size > leasedReadSize && e.directory.IsLocal() {
+		// This read takes the page faults and the disk's time out of the lease.
+		buffer = make([]byte, reservation.size, reservation.size+leasedReadSize)
+		_ = readConcurrently(file, buffer) // The file may have shrunk, and the next read reports any other error.
+	}
+	deadline := time.Now().Add(leaseTimeout)
 	for range timing.Repeat(ctx, leasePollInterval, timing.FixedDelay, timing.Immediately) {
 		// The wait for memory precedes the lease, which blocks the writer.
-		waitStart := time.Now()
-		if buffer == nil {
+		if current, err := descriptor.GetFreshStat(); err != nil || current.Size > max(uint64(cap(buffer)), uint64(reservation.size)) {
+			waitStart := time.Now()
+			buffer = nil
 			if err := reservation.reserveBytes(ctx, descriptor); err != nil {
 				return stat, nil, err
 			}
+			deadline = deadline.Add(time.Since(waitStart))
 		}
 		release, isBusy := e.directory.AcquireLease(descriptor)
-		if release != nil && buffer == nil && reservation.size > leasedReadSize {
-			// This read takes the page faults and the disk's time out of the lease.
-			release()
-			buffer = make([]byte, reservation.size, reservation.size+leasedReadSize)
-			_ = readConcurrently(descriptor, buffer) // The file may have shrunk, and the next read reports any other error.
-			release, isBusy = e.directory.AcquireLease(descriptor)
-		}
-		deadline = deadline.Add(time.Since(waitStart))
 		if release == nil && isBusy && time.Now().Before(deadline) {
-			if buffer == nil {
+			if buffer == nil || reservation.blocksOtherCapture() {
+				buffer = nil
 				reservation.releaseBytes()
 			}
 			continue
@@ -204,7 +211,7 @@ func (e *examiner) readUnderLease(
 				buffer = make([]byte, stat.Size)
 			}
 			data = buffer[:stat.Size]
-			err = readConcurrently(descriptor, data)
+			err = readConcurrently(file, data)
 		}
 		isAtomic := data == nil || err != nil || !e.directory.LeaseMissesMappings() || e.isStillCurrent(descriptor, stat, data)
 		if wasHeld := release(); !wasHeld || !isAtomic {
@@ -219,11 +226,11 @@ func (e *examiner) readUnderLease(
 }
 
 // readConcurrently fills data from the start of the file.
-func readConcurrently(descriptor dataset.File, data []byte) error {
+func readConcurrently(file io.ReaderAt, data []byte) error {
 	var readers errgroup.Group
 	for offset := 0; offset < len(data); offset += leasedReadSize {
 		readers.Go(func() error {
-			_, err := descriptor.ReadAt(data[offset:min(len(data), offset+leasedReadSize)], int64(offset))
+			_, err := file.ReadAt(data[offset:min(len(data), offset+leasedReadSize)], int64(offset))
 			return err
 		})
 	}
