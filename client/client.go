@@ -83,7 +83,9 @@ func NewFromProfile(user *profile.Profile, options Options) *Client {
 	if options.Timeout <= 0 {
 		options.Timeout = DefaultTimeout
 	}
-	engine := fetch.NewEngine(fetch.NewRemote(user.Core, user.Dialer, user.Trust), options.Timeout)
+	positions := newPositionStore(user.Directory)
+	trackedCore := positions.reads.WrapConnection(user.Core)
+	engine := fetch.NewEngine(fetch.NewRemote(trackedCore, user.Dialer, user.Trust), options.Timeout)
 	engine.SetAdmission(downloadclient.New(user.Core, user.Dialer), user.Dialer.GetSite(), options.IsInteractive)
 	if options.ReportLinkWait != nil {
 		engine.SetLinkWaitReporter(options.ReportLinkWait)
@@ -91,12 +93,11 @@ func NewFromProfile(user *profile.Profile, options Options) *Client {
 	if options.ReadAheadMemory != nil {
 		engine.SetReadAheadMemory(options.ReadAheadMemory)
 	}
-	positions := newPositionStore(user.Directory)
 	positions.dropAbandonedPositions(user.Trust)
 	user.Core.DeclareWrites(positions.getAccessIndex)
 	return &Client{
 		profile: user, options: options, engine: engine, positions: positions,
-		catalog: pb.NewCatalogClient(positions.reads.WrapConnection(user.Core)), lookups: statclient.New(user.Core).TrackReads(positions.reads),
+		catalog: pb.NewCatalogClient(trackedCore), lookups: statclient.New(user.Core).TrackReads(positions.reads),
 	}
 }
 
@@ -162,7 +163,9 @@ func lookUp[Reply any](ctx context.Context, c *Client, read func(context.Context
 	if c.shouldConfirm(err) {
 		ctx, cancel := context.WithTimeout(ctx, maxConfirmationTime)
 		defer cancel()
-		if confirmed, confirmErr := read(ctx, &pb.Consistency{Linearizable: true}); errcode.Get(confirmErr) != errcode.Unavailable {
+		consistency := c.positions.getConsistency()
+		consistency.Linearizable = true
+		if confirmed, confirmErr := read(ctx, consistency); errcode.Get(confirmErr) != errcode.Unavailable {
 			return confirmed, confirmErr
 		}
 	}

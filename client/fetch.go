@@ -251,6 +251,8 @@ type OpenOptions struct {
 	// At and SnapshotID select a snapshot, as for Fetch.
 	At         time.Time
 	SnapshotID uint64
+	// ReportReplaced, if set, permits a version with Entry.Replaced, and receives a warning for it. Otherwise that gives KindDenied.
+	ReportReplaced func(FileFailure)
 }
 
 // OpenFile resolves target to its current version, or in a project to the pinned one. It returns
@@ -274,7 +276,19 @@ func (c *Client) OpenFile(ctx context.Context, target Target, options OpenOption
 	if err := fetch.CheckStable(version.Entry, source); err != nil {
 		return nil, err
 	}
+	if version.Entry.IsReplaced {
+		if options.ReportReplaced == nil {
+			return nil, NewReplacedError(target.Path)
+		}
+		options.ReportReplaced(FileFailure{Path: target.Path, Err: fetch.ErrReplacedEntry})
+	}
 	return &File{Entry: toEntry(version.Entry), engine: c.engine, version: version, source: source}, nil
+}
+
+// NewReplacedError refuses the entry at path, which has Entry.Replaced, to a reader that would take it for the current version.
+func NewReplacedError(path string) error {
+	return errcode.New(errcode.Denied, "%q is archived, but its original was overwritten before its deletion, and a restore "+
+		"would share the earlier content again; read it with 'fedstore cat' or 'fedstore fetch'", path)
 }
 
 // ToEnd is the length of a range that extends to the end of the file.

@@ -46,6 +46,8 @@ type Entry struct {
 	Durable bool
 	// Archived is set if an archive holds that copy, and ArchiveOnly if the collection has the version only for that reason.
 	Archived, ArchiveOnly bool
+	// Replaced is set, with ArchiveOnly, if the original was overwritten before its deletion, perhaps to redact it.
+	Replaced bool
 	// Totals is set, with ListOptions.Totals, for a directory that has entries. See SetTotals.
 	Totals *Totals
 	// CopyLost is set instead if its copy is damaged beyond repair. Protect saves the original again.
@@ -84,7 +86,7 @@ func toEntry(entry *pb.Entry) Entry {
 		CopyLost: entry.GetIsCopyLost(), Missing: errcode.Code(entry.GetFailure().GetCode()) == errcode.Corrupt && !entry.GetIsUnstable(),
 		Unstable: entry.GetIsUnstable() && state != copystate.Absent, Unverified: state == copystate.Unverified, isCopyKept: entry.GetDurable() && !entry.GetIsCopyLost(),
 		Withdrawn: entry.GetIsWithdrawn(), isCopyDeleted: errcode.Code(entry.GetFailure().GetCode()) == errcode.NotFound,
-		Archived: entry.GetIsArchived(), ArchiveOnly: entry.GetIsArchiveOnly(),
+		Archived: entry.GetIsArchived(), ArchiveOnly: entry.GetIsArchiveOnly(), Replaced: entry.GetIsReplaced(),
 		CopyOffline: entry.GetIsCopyOffline(), Region: entry.GetRegion(), ProtectTime: fromNanos(entry.GetProtectedNs()),
 		RetainUntil: fromNanos(entry.GetRetainUntilNs()), DeleteAfter: fromNanos(entry.GetDeleteAfterNs()), isWithheld: entry.GetIsWithheld(),
 	}

@@ -43,9 +43,9 @@ func (e Entry) HasCopy() bool {
 	return e.Durable || e.isCopyKept || e.CopyOffline || !e.DeleteAfter.IsZero() && !e.CopyLost
 }
 
-// IsUnreadable reports whether the entry is withdrawn, or neither its origin nor a copy has its content.
+// IsUnreadable reports whether the entry is withdrawn or replaced, or neither its origin nor a copy has its content.
 func (e Entry) IsUnreadable() bool {
-	return e.Withdrawn || e.Missing || e.isCopyDeleted || e.Type != TypeDirectory && (e.Superseded || e.ArchiveOnly) && !e.HasCopy()
+	return e.Withdrawn || e.Replaced || e.Missing || e.isCopyDeleted || e.Type != TypeDirectory && (e.Superseded || e.ArchiveOnly) && !e.HasCopy()
 }
 
 func hashEntry(listing hash.Hash, entry Entry) {

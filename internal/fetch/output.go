@@ -120,6 +120,7 @@ func (d *directoryFetch) prepareFile(ctx context.Context, f *file) {
 	}
 	output, err := f.parent.Prepare(ctx, destination.Request{
 		Path: f.entry.GetPath(), Version: f.entry.GetFile(), IsPrivate: f.attemptIndex >= sharedAttemptCount,
+		ArchivedMtimeNanos: f.entry.ArchivedMtimeNs,
 		ReportPresent: func(blockIndex uint64) {
 			f.hasEarlierBlocks = true
 			if d.source != SourceDurable || d.tree.HasReceipt(firstReceipt+blockIndex) {

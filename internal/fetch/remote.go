@@ -41,7 +41,8 @@ func (r *remote) LocateRanges(ctx context.Context, request *pb.LocateRangesReque
 }
 
 func (r *remote) ResolveFetch(ctx context.Context, request *pb.ResolveFetchRequest) (PageStream, error) {
-	request.ChecksUnstable = true
+	request.ChecksUnstable, request.ChecksReplaced = true, true
+	request.Consistency = &pb.Consistency{Linearizable: true} // The connection may add read positions.
 	return r.catalog.ResolveFetch(ctx, request)
 }
 

@@ -9,7 +9,8 @@ import (
 )
 
 var (
-	errReplacedEntry = errors.New("this is its archived version: its original was overwritten before its deletion, so only " +
+	// ErrReplacedEntry is the warning for an entry with IsReplaced that is read.
+	ErrReplacedEntry = errors.New("this is its archived version: its original was overwritten before its deletion, so only " +
 		"the readers of snapshots get it, until its owner fetches it into the published directory")
 	errReplacedRestore = errcode.New(errcode.Conflict, "not fetched: it is archived, but its original was overwritten before its "+
 		"deletion, and a restore would share the earlier content again; fetch it by name or with --snapshot 0, or release it with "+
@@ -25,7 +26,7 @@ func (d *directoryFetch) checkReplacedEntry(entry *pb.Entry, collection *pb.Coll
 		d.reportPathFailure(entry.Path, errReplacedRestore)
 		return false
 	case d.request.ReportWarning != nil:
-		d.request.ReportWarning(entry.Path, errReplacedEntry)
+		d.request.ReportWarning(entry.Path, ErrReplacedEntry)
 	}
 	return true
 }

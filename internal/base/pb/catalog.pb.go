@@ -244,6 +244,8 @@ type Entry struct {
 	IsArchiveOnly bool `protobuf:"varint,301,opt,name=is_archive_only,json=isArchiveOnly,proto3" json:"is_archive_only,omitempty"`
 	// With is_archive_only: the original was overwritten before its deletion, so only the readers of snapshots get this entry.
 	IsReplaced bool `protobuf:"varint,302,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
+	// Only for a mirror: the mtime with which this content was archived, if file has another. replaced_fingerprints use it.
+	ArchivedMtimeNs *int64 `protobuf:"varint,303,opt,name=archived_mtime_ns,json=archivedMtimeNs,proto3,oneof" json:"archived_mtime_ns,omitempty"`
 	// The version was read once, without a lease, from a file that kept changing. In a snapshot it also has a failure, so that
 	// a reader that ignores this field refuses it.
 	IsUnstable bool `protobuf:"varint,320,opt,name=is_unstable,json=isUnstable,proto3" json:"is_unstable,omitempty"`
@@ -456,6 +458,13 @@ func (x *Entry) GetIsReplaced() bool {
 		return x.IsReplaced
 	}
 	return false
+}
+
+func (x *Entry) GetArchivedMtimeNs() int64 {
+	if x != nil && x.ArchivedMtimeNs != nil {
+		return *x.ArchivedMtimeNs
+	}
+	return 0
 }
 
 func (x *Entry) GetIsUnstable() bool {
@@ -1526,6 +1535,10 @@ type ResolveFetchRequest struct {
 	RequiresRegularFile bool `protobuf:"varint,72,opt,name=requires_regular_file,json=requiresRegularFile,proto3" json:"requires_regular_file,omitempty"`
 	// The client checks Entry.is_unstable. Otherwise each such entry has a failure.
 	ChecksUnstable bool `protobuf:"varint,320,opt,name=checks_unstable,json=checksUnstable,proto3" json:"checks_unstable,omitempty"`
+	// The client checks Entry.is_replaced. Otherwise each such entry has a failure.
+	ChecksReplaced bool `protobuf:"varint,321,opt,name=checks_replaced,json=checksReplaced,proto3" json:"checks_replaced,omitempty"`
+	// Only tracks_reads and read_positions apply.
+	Consistency *Consistency `protobuf:"bytes,530,opt,name=consistency,proto3" json:"consistency,omitempty"`
 	// As in ListRequest. Also sets FetchPage.may_miss_renames.
 	RequiresScannedIndex bool `protobuf:"varint,520,opt,name=requires_scanned_index,json=requiresScannedIndex,proto3" json:"requires_scanned_index,omitempty"`
 	// Each entry has what copystate.ClassifyEntry reads, as in a listing. That costs a scan of the snapshots' entries.
@@ -1634,6 +1647,20 @@ func (x *ResolveFetchRequest) GetChecksUnstable() bool {
 	return false
 }
 
+func (x *ResolveFetchRequest) GetChecksReplaced() bool {
+	if x != nil {
+		return x.ChecksReplaced
+	}
+	return false
+}
+
+func (x *ResolveFetchRequest) GetConsistency() *Consistency {
+	if x != nil {
+		return x.Consistency
+	}
+	return nil
+}
+
 func (x *ResolveFetchRequest) GetRequiresScannedIndex() bool {
 	if x != nil {
 		return x.RequiresScannedIndex
@@ -1666,11 +1693,13 @@ type FetchPage struct {
 	MayMissRenames bool `protobuf:"varint,520,opt,name=may_miss_renames,json=mayMissRenames,proto3" json:"may_miss_renames,omitempty"`
 	// In the first page: files and subtrees that the origin may have, also under another name, although the listing lacks them.
 	UnconfirmedPaths [][]byte `protobuf:"bytes,521,rep,name=unconfirmed_paths,json=unconfirmedPaths,proto3" json:"unconfirmed_paths,omitempty"`
-	// For a mirror whose user does not read snapshots: content.GetVersionFingerprint of the entries with is_replaced that the
+	// For a mirror of a project, or whose user reads no snapshots: content.GetVersionFingerprint of the entries with is_replaced that the
 	// listing omits. Such a page may have no entry.
 	ReplacedFingerprints []uint64 `protobuf:"fixed64,522,rep,packed,name=replaced_fingerprints,json=replacedFingerprints,proto3" json:"replaced_fingerprints,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// As in ListPage.
+	ReadPositions []byte `protobuf:"bytes,530,opt,name=read_positions,json=readPositions,proto3" json:"read_positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FetchPage) Reset() {
@@ -1762,6 +1791,13 @@ func (x *FetchPage) GetUnconfirmedPaths() [][]byte {
 func (x *FetchPage) GetReplacedFingerprints() []uint64 {
 	if x != nil {
 		return x.ReplacedFingerprints
+	}
+	return nil
+}
+
+func (x *FetchPage) GetReadPositions() []byte {
+	if x != nil {
+		return x.ReadPositions
 	}
 	return nil
 }
@@ -2657,7 +2693,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\flinearizable\x18\x01 \x01(\bR\flinearizable\x12:\n" +
 	"\rmin_positions\x18\x02 \x03(\v2\x15.fedstore.v1.PositionR\fminPositions\x12!\n" +
 	"\ftracks_reads\x18\x03 \x01(\bR\vtracksReads\x12%\n" +
-	"\x0eread_positions\x18\x04 \x01(\fR\rreadPositions\"\x8a\b\n" +
+	"\x0eread_positions\x18\x04 \x01(\fR\rreadPositions\"\xd2\b\n" +
 	"\x05Entry\x12,\n" +
 	"\x06change\x18\xe0\x03 \x01(\x0e2\x13.fedstore.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12,\n" +
@@ -2692,10 +2728,12 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"isArchived\x12'\n" +
 	"\x0fis_archive_only\x18\xad\x02 \x01(\bR\risArchiveOnly\x12 \n" +
 	"\vis_replaced\x18\xae\x02 \x01(\bR\n" +
-	"isReplaced\x12 \n" +
+	"isReplaced\x120\n" +
+	"\x11archived_mtime_ns\x18\xaf\x02 \x01(\x03H\x00R\x0farchivedMtimeNs\x88\x01\x01\x12 \n" +
 	"\vis_unstable\x18\xc0\x02 \x01(\bR\n" +
 	"isUnstable\x123\n" +
-	"\x15version_delay_seconds\x18\xce\x04 \x01(\x03R\x13versionDelaySeconds\"\xaa\x01\n" +
+	"\x15version_delay_seconds\x18\xce\x04 \x01(\x03R\x13versionDelaySecondsB\x14\n" +
+	"\x12_archived_mtime_ns\"\xaa\x01\n" +
 	"\x0eGetNameRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
 	"\vconsistency\x18\x02 \x01(\v2\x18.fedstore.v1.ConsistencyR\vconsistency\x12&\n" +
@@ -2789,7 +2827,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\fstaleness_ns\x18\x02 \x01(\x03R\vstalenessNs\x12!\n" +
 	"\fresume_after\x18\x03 \x01(\fR\vresumeAfter\x12;\n" +
 	"\fregion_check\x18\x04 \x01(\v2\x18.fedstore.v1.RegionCheckR\vregionCheck\x125\n" +
-	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\x8b\x04\n" +
+	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\"\xf2\x04\n" +
 	"\x13ResolveFetchRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1f\n" +
@@ -2802,10 +2840,12 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\x12%\n" +
 	"\x0eselected_paths\x18G \x03(\fR\rselectedPaths\x122\n" +
 	"\x15requires_regular_file\x18H \x01(\bR\x13requiresRegularFile\x12(\n" +
-	"\x0fchecks_unstable\x18\xc0\x02 \x01(\bR\x0echecksUnstable\x125\n" +
+	"\x0fchecks_unstable\x18\xc0\x02 \x01(\bR\x0echecksUnstable\x12(\n" +
+	"\x0fchecks_replaced\x18\xc1\x02 \x01(\bR\x0echecksReplaced\x12;\n" +
+	"\vconsistency\x18\x92\x04 \x01(\v2\x18.fedstore.v1.ConsistencyR\vconsistency\x125\n" +
 	"\x16requires_scanned_index\x18\x88\x04 \x01(\bR\x14requiresScannedIndex\x12/\n" +
 	"\x13includes_copy_state\x18\xb0\x04 \x01(\bR\x11includesCopyStateB\x0e\n" +
-	"\f_snapshot_id\"\xde\x03\n" +
+	"\f_snapshot_id\"\x86\x04\n" +
 	"\tFetchPage\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.fedstore.v1.EntryR\aentries\x129\n" +
 	"\vcollections\x18\x02 \x03(\v2\x17.fedstore.v1.CollectionR\vcollections\x12-\n" +
@@ -2815,7 +2855,8 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\aversion\x18F \x01(\v2\x1b.fedstore.v1.ListingVersionR\aversion\x12)\n" +
 	"\x10may_miss_renames\x18\x88\x04 \x01(\bR\x0emayMissRenames\x12,\n" +
 	"\x11unconfirmed_paths\x18\x89\x04 \x03(\fR\x10unconfirmedPaths\x124\n" +
-	"\x15replaced_fingerprints\x18\x8a\x04 \x03(\x06R\x14replacedFingerprints\"\xab\x02\n" +
+	"\x15replaced_fingerprints\x18\x8a\x04 \x03(\x06R\x14replacedFingerprints\x12&\n" +
+	"\x0eread_positions\x18\x92\x04 \x01(\fR\rreadPositions\"\xab\x02\n" +
 	"\rTotalsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12:\n" +
@@ -3042,86 +3083,87 @@ var file_fedstore_v1_catalog_proto_depIdxs = []int32{
 	15, // 24: fedstore.v1.ListPage.region_check:type_name -> fedstore.v1.RegionCheck
 	11, // 25: fedstore.v1.ListPage.version:type_name -> fedstore.v1.ListingVersion
 	11, // 26: fedstore.v1.ResolveFetchRequest.version:type_name -> fedstore.v1.ListingVersion
-	3,  // 27: fedstore.v1.FetchPage.entries:type_name -> fedstore.v1.Entry
-	37, // 28: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
-	39, // 29: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
-	40, // 30: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
-	40, // 31: fedstore.v1.FetchPage.other_key_epochs:type_name -> fedstore.v1.KeyEpoch
-	11, // 32: fedstore.v1.FetchPage.version:type_name -> fedstore.v1.ListingVersion
-	2,  // 33: fedstore.v1.TotalsRequest.consistency:type_name -> fedstore.v1.Consistency
-	11, // 34: fedstore.v1.TotalsRequest.version:type_name -> fedstore.v1.ListingVersion
-	20, // 35: fedstore.v1.TotalsPage.totals:type_name -> fedstore.v1.Totals
-	11, // 36: fedstore.v1.TotalsPage.version:type_name -> fedstore.v1.ListingVersion
-	41, // 37: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
-	1,  // 38: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
-	30, // 39: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
-	42, // 40: fedstore.v1.AuthorizeRequest.key_ranges:type_name -> fedstore.v1.KeyRange
-	28, // 41: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
-	39, // 42: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
-	37, // 43: fedstore.v1.AuthorizeResponse.collections:type_name -> fedstore.v1.Collection
-	43, // 44: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
-	44, // 45: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
-	45, // 46: fedstore.v1.ProjectRequest.mirroring:type_name -> fedstore.v1.MirroringOptions
-	36, // 47: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
-	29, // 48: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
-	46, // 49: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
-	44, // 50: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
-	46, // 51: fedstore.v1.ProjectResponse.warnings:type_name -> fedstore.v1.FileFailure
-	47, // 52: fedstore.v1.ProjectResponse.item_counts:type_name -> fedstore.v1.ItemCounts
-	37, // 53: fedstore.v1.ProjectResponse.unscanned_collections:type_name -> fedstore.v1.Collection
-	29, // 54: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
-	32, // 55: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
-	4,  // 56: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
-	2,  // 57: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
-	8,  // 58: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
-	13, // 59: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
-	19, // 60: fedstore.v1.Catalog.GetTotals:input_type -> fedstore.v1.TotalsRequest
-	7,  // 61: fedstore.v1.Catalog.ResolveLinkChain:input_type -> fedstore.v1.ResolveLinkChainRequest
-	17, // 62: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
-	48, // 63: fedstore.v1.Catalog.LocateRanges:input_type -> fedstore.v1.LocateRangesRequest
-	22, // 64: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
-	24, // 65: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
-	24, // 66: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
-	24, // 67: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
-	24, // 68: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
-	24, // 69: fedstore.v1.Catalog.StreamAddItems:input_type -> fedstore.v1.ProjectRequest
-	24, // 70: fedstore.v1.Catalog.StreamRemoveItems:input_type -> fedstore.v1.ProjectRequest
-	24, // 71: fedstore.v1.Catalog.StreamUpdateItems:input_type -> fedstore.v1.ProjectRequest
-	24, // 72: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
-	24, // 73: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
-	24, // 74: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
-	26, // 75: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
-	26, // 76: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
-	49, // 77: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
-	49, // 78: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
-	5,  // 79: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
-	6,  // 80: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
-	9,  // 81: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
-	16, // 82: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
-	21, // 83: fedstore.v1.Catalog.GetTotals:output_type -> fedstore.v1.TotalsPage
-	50, // 84: fedstore.v1.Catalog.ResolveLinkChain:output_type -> fedstore.v1.ResolvedLink
-	18, // 85: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
-	51, // 86: fedstore.v1.Catalog.LocateRanges:output_type -> fedstore.v1.LocateRangesResponse
-	23, // 87: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
-	25, // 88: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
-	25, // 89: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
-	25, // 90: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
-	25, // 91: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
-	25, // 92: fedstore.v1.Catalog.StreamAddItems:output_type -> fedstore.v1.ProjectResponse
-	25, // 93: fedstore.v1.Catalog.StreamRemoveItems:output_type -> fedstore.v1.ProjectResponse
-	25, // 94: fedstore.v1.Catalog.StreamUpdateItems:output_type -> fedstore.v1.ProjectResponse
-	25, // 95: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
-	25, // 96: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
-	25, // 97: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
-	27, // 98: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
-	27, // 99: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
-	52, // 100: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
-	52, // 101: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
-	79, // [79:102] is the sub-list for method output_type
-	56, // [56:79] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	2,  // 27: fedstore.v1.ResolveFetchRequest.consistency:type_name -> fedstore.v1.Consistency
+	3,  // 28: fedstore.v1.FetchPage.entries:type_name -> fedstore.v1.Entry
+	37, // 29: fedstore.v1.FetchPage.collections:type_name -> fedstore.v1.Collection
+	39, // 30: fedstore.v1.FetchPage.stripes:type_name -> fedstore.v1.Stripe
+	40, // 31: fedstore.v1.FetchPage.key_epoch:type_name -> fedstore.v1.KeyEpoch
+	40, // 32: fedstore.v1.FetchPage.other_key_epochs:type_name -> fedstore.v1.KeyEpoch
+	11, // 33: fedstore.v1.FetchPage.version:type_name -> fedstore.v1.ListingVersion
+	2,  // 34: fedstore.v1.TotalsRequest.consistency:type_name -> fedstore.v1.Consistency
+	11, // 35: fedstore.v1.TotalsRequest.version:type_name -> fedstore.v1.ListingVersion
+	20, // 36: fedstore.v1.TotalsPage.totals:type_name -> fedstore.v1.Totals
+	11, // 37: fedstore.v1.TotalsPage.version:type_name -> fedstore.v1.ListingVersion
+	41, // 38: fedstore.v1.AuthorizeRequest.subject:type_name -> fedstore.v1.Subject
+	1,  // 39: fedstore.v1.AuthorizeRequest.purpose:type_name -> fedstore.v1.ReadPurpose
+	30, // 40: fedstore.v1.AuthorizeRequest.files:type_name -> fedstore.v1.FileVersion
+	42, // 41: fedstore.v1.AuthorizeRequest.key_ranges:type_name -> fedstore.v1.KeyRange
+	28, // 42: fedstore.v1.AuthorizeResponse.refused_files:type_name -> fedstore.v1.AuthorizeResponse.RefusedFilesEntry
+	39, // 43: fedstore.v1.AuthorizeResponse.stripes:type_name -> fedstore.v1.Stripe
+	37, // 44: fedstore.v1.AuthorizeResponse.collections:type_name -> fedstore.v1.Collection
+	43, // 45: fedstore.v1.ProjectRequest.paths:type_name -> fedstore.v1.ProjectPath
+	44, // 46: fedstore.v1.ProjectRequest.grant:type_name -> fedstore.v1.Grant
+	45, // 47: fedstore.v1.ProjectRequest.mirroring:type_name -> fedstore.v1.MirroringOptions
+	36, // 48: fedstore.v1.ProjectResponse.project:type_name -> fedstore.v1.Project
+	29, // 49: fedstore.v1.ProjectResponse.positions:type_name -> fedstore.v1.Position
+	46, // 50: fedstore.v1.ProjectResponse.failures:type_name -> fedstore.v1.FileFailure
+	44, // 51: fedstore.v1.ProjectResponse.grant:type_name -> fedstore.v1.Grant
+	46, // 52: fedstore.v1.ProjectResponse.warnings:type_name -> fedstore.v1.FileFailure
+	47, // 53: fedstore.v1.ProjectResponse.item_counts:type_name -> fedstore.v1.ItemCounts
+	37, // 54: fedstore.v1.ProjectResponse.unscanned_collections:type_name -> fedstore.v1.Collection
+	29, // 55: fedstore.v1.ChangeNameResponse.positions:type_name -> fedstore.v1.Position
+	32, // 56: fedstore.v1.AuthorizeResponse.RefusedFilesEntry.value:type_name -> fedstore.v1.Failure
+	4,  // 57: fedstore.v1.Catalog.GetName:input_type -> fedstore.v1.GetNameRequest
+	2,  // 58: fedstore.v1.Catalog.ListNames:input_type -> fedstore.v1.Consistency
+	8,  // 59: fedstore.v1.Catalog.Stat:input_type -> fedstore.v1.StatRequest
+	13, // 60: fedstore.v1.Catalog.List:input_type -> fedstore.v1.ListRequest
+	19, // 61: fedstore.v1.Catalog.GetTotals:input_type -> fedstore.v1.TotalsRequest
+	7,  // 62: fedstore.v1.Catalog.ResolveLinkChain:input_type -> fedstore.v1.ResolveLinkChainRequest
+	17, // 63: fedstore.v1.Catalog.ResolveFetch:input_type -> fedstore.v1.ResolveFetchRequest
+	48, // 64: fedstore.v1.Catalog.LocateRanges:input_type -> fedstore.v1.LocateRangesRequest
+	22, // 65: fedstore.v1.Catalog.Authorize:input_type -> fedstore.v1.AuthorizeRequest
+	24, // 66: fedstore.v1.Catalog.CreateProject:input_type -> fedstore.v1.ProjectRequest
+	24, // 67: fedstore.v1.Catalog.AddItems:input_type -> fedstore.v1.ProjectRequest
+	24, // 68: fedstore.v1.Catalog.RemoveItems:input_type -> fedstore.v1.ProjectRequest
+	24, // 69: fedstore.v1.Catalog.UpdateItems:input_type -> fedstore.v1.ProjectRequest
+	24, // 70: fedstore.v1.Catalog.StreamAddItems:input_type -> fedstore.v1.ProjectRequest
+	24, // 71: fedstore.v1.Catalog.StreamRemoveItems:input_type -> fedstore.v1.ProjectRequest
+	24, // 72: fedstore.v1.Catalog.StreamUpdateItems:input_type -> fedstore.v1.ProjectRequest
+	24, // 73: fedstore.v1.Catalog.AddGrant:input_type -> fedstore.v1.ProjectRequest
+	24, // 74: fedstore.v1.Catalog.RevokeGrant:input_type -> fedstore.v1.ProjectRequest
+	24, // 75: fedstore.v1.Catalog.FreezeProject:input_type -> fedstore.v1.ProjectRequest
+	26, // 76: fedstore.v1.Catalog.UnpublishCollection:input_type -> fedstore.v1.ChangeNameRequest
+	26, // 77: fedstore.v1.Catalog.TransferName:input_type -> fedstore.v1.ChangeNameRequest
+	49, // 78: fedstore.v1.Catalog.ReadAudit:input_type -> fedstore.v1.ReadAuditRequest
+	49, // 79: fedstore.v1.Catalog.ReadSiteAudit:input_type -> fedstore.v1.ReadAuditRequest
+	5,  // 80: fedstore.v1.Catalog.GetName:output_type -> fedstore.v1.NameInfo
+	6,  // 81: fedstore.v1.Catalog.ListNames:output_type -> fedstore.v1.ListNamesResponse
+	9,  // 82: fedstore.v1.Catalog.Stat:output_type -> fedstore.v1.StatResponse
+	16, // 83: fedstore.v1.Catalog.List:output_type -> fedstore.v1.ListPage
+	21, // 84: fedstore.v1.Catalog.GetTotals:output_type -> fedstore.v1.TotalsPage
+	50, // 85: fedstore.v1.Catalog.ResolveLinkChain:output_type -> fedstore.v1.ResolvedLink
+	18, // 86: fedstore.v1.Catalog.ResolveFetch:output_type -> fedstore.v1.FetchPage
+	51, // 87: fedstore.v1.Catalog.LocateRanges:output_type -> fedstore.v1.LocateRangesResponse
+	23, // 88: fedstore.v1.Catalog.Authorize:output_type -> fedstore.v1.AuthorizeResponse
+	25, // 89: fedstore.v1.Catalog.CreateProject:output_type -> fedstore.v1.ProjectResponse
+	25, // 90: fedstore.v1.Catalog.AddItems:output_type -> fedstore.v1.ProjectResponse
+	25, // 91: fedstore.v1.Catalog.RemoveItems:output_type -> fedstore.v1.ProjectResponse
+	25, // 92: fedstore.v1.Catalog.UpdateItems:output_type -> fedstore.v1.ProjectResponse
+	25, // 93: fedstore.v1.Catalog.StreamAddItems:output_type -> fedstore.v1.ProjectResponse
+	25, // 94: fedstore.v1.Catalog.StreamRemoveItems:output_type -> fedstore.v1.ProjectResponse
+	25, // 95: fedstore.v1.Catalog.StreamUpdateItems:output_type -> fedstore.v1.ProjectResponse
+	25, // 96: fedstore.v1.Catalog.AddGrant:output_type -> fedstore.v1.ProjectResponse
+	25, // 97: fedstore.v1.Catalog.RevokeGrant:output_type -> fedstore.v1.ProjectResponse
+	25, // 98: fedstore.v1.Catalog.FreezeProject:output_type -> fedstore.v1.ProjectResponse
+	27, // 99: fedstore.v1.Catalog.UnpublishCollection:output_type -> fedstore.v1.ChangeNameResponse
+	27, // 100: fedstore.v1.Catalog.TransferName:output_type -> fedstore.v1.ChangeNameResponse
+	52, // 101: fedstore.v1.Catalog.ReadAudit:output_type -> fedstore.v1.AuditPage
+	52, // 102: fedstore.v1.Catalog.ReadSiteAudit:output_type -> fedstore.v1.AuditPage
+	80, // [80:103] is the sub-list for method output_type
+	57, // [57:80] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_fedstore_v1_catalog_proto_init() }
@@ -3138,6 +3180,7 @@ func file_fedstore_v1_catalog_proto_init() {
 	file_fedstore_v1_mirroring_proto_init()
 	file_fedstore_v1_scanning_proto_init()
 	file_fedstore_v1_sharing_proto_init()
+	file_fedstore_v1_catalog_proto_msgTypes[1].OneofWrappers = []any{}
 	file_fedstore_v1_catalog_proto_msgTypes[9].OneofWrappers = []any{}
 	file_fedstore_v1_catalog_proto_msgTypes[11].OneofWrappers = []any{}
 	file_fedstore_v1_catalog_proto_msgTypes[12].OneofWrappers = []any{}

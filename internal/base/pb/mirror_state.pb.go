@@ -33,9 +33,11 @@ type MirrorRecord struct {
 	// A hash of the size, mtime, ctime and inode with which the file held version, or 0.
 	Stamp uint64 `protobuf:"fixed64,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// What the mirror was about to write.
-	Pending       *FileVersion `protobuf:"bytes,5,opt,name=pending,proto3" json:"pending,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Pending *FileVersion `protobuf:"bytes,5,opt,name=pending,proto3" json:"pending,omitempty"`
+	// Entry.archived_mtime_ns of version.
+	ArchivedMtimeNs *int64 `protobuf:"varint,6,opt,name=archived_mtime_ns,json=archivedMtimeNs,proto3,oneof" json:"archived_mtime_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MirrorRecord) Reset() {
@@ -103,17 +105,26 @@ func (x *MirrorRecord) GetPending() *FileVersion {
 	return nil
 }
 
+func (x *MirrorRecord) GetArchivedMtimeNs() int64 {
+	if x != nil && x.ArchivedMtimeNs != nil {
+		return *x.ArchivedMtimeNs
+	}
+	return 0
+}
+
 var File_fedstore_v1_mirror_state_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_mirror_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1efedstore/v1/mirror_state.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xb7\x01\n" +
+	"\x1efedstore/v1/mirror_state.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xfe\x01\n" +
 	"\fMirrorRecord\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x122\n" +
 	"\aversion\x18\x02 \x01(\v2\x18.fedstore.v1.FileVersionR\aversion\x12\x15\n" +
 	"\x06is_own\x18\x03 \x01(\bR\x05isOwn\x12\x14\n" +
 	"\x05stamp\x18\x04 \x01(\x06R\x05stamp\x122\n" +
-	"\apending\x18\x05 \x01(\v2\x18.fedstore.v1.FileVersionR\apendingB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
+	"\apending\x18\x05 \x01(\v2\x18.fedstore.v1.FileVersionR\apending\x12/\n" +
+	"\x11archived_mtime_ns\x18\x06 \x01(\x03H\x00R\x0farchivedMtimeNs\x88\x01\x01B\x14\n" +
+	"\x12_archived_mtime_nsB/Z-github.com/fedstore/fedstore/internal/base/pbb\x06proto3"
 
 var (
 	file_fedstore_v1_mirror_state_proto_rawDescOnce sync.Once
@@ -148,6 +159,7 @@ func file_fedstore_v1_mirror_state_proto_init() {
 		return
 	}
 	file_fedstore_v1_common_proto_init()
+	file_fedstore_v1_mirror_state_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -158,6 +158,7 @@ func (c commands) newCatCommand() *cobra.Command {
 	var cat *cobra.Command
 	cat = c.newTargetCommand("cat NAME:PATH", "Write verified bytes of one file to standard output", 1,
 		func(ctx context.Context, user *client.Client, target client.Target, _ []string) error {
+			options.ReportReplaced = c.printWarning
 			file, err := user.OpenFile(ctx, target, options)
 			if err != nil {
 				return err

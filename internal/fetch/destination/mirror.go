@@ -30,6 +30,8 @@ type Mirror struct {
 	isKept map[string]bool
 	// replacedFingerprints is that of KeepReplacedVersions, in ascending order.
 	replacedFingerprints []uint64
+	// hasKeptReplacedVersion is set once RemoveUnlisted has kept one of them.
+	hasKeptReplacedVersion bool
 
 	state *mirrorstate.State
 	// top is nil if a read-only Mirror has no output directory.
@@ -282,6 +284,8 @@ type mirroredFile struct {
 	known *pb.MirrorRecord
 	// existing is what Prepare found, if anything.
 	existing fs.FileInfo
+	// archivedMtimeNanos is that of the Request.
+	archivedMtimeNanos *int64
 	// hasIntent and changesAttributes are set if the Mirror counts such a change of the file as open.
 	hasIntent, changesAttributes bool
 }
@@ -294,7 +298,7 @@ func (f *File) inspectMirrored(ctx context.Context, parent *openDirectory, info 
 	}
 	if f.known.GetStamp() != 0 && hasEqualContent(f.known.Version, f.version) && (!f.correctsAttributes() || f.hasAttributes(info, f.getMode())) {
 		f.IsPresent = true
-		if f.hasChangedAttributes() {
+		if f.hasChangedAttributes() || f.archivedMtimeNanos != nil && *f.archivedMtimeNanos != getArchivedMtime(f.known) {
 			f.recordInMirror()
 		}
 		f.reportDurable(f)
@@ -353,6 +357,7 @@ const minStampAge = 3 * time.Second
 // recordInMirror follows the verification of f under its final name.
 func (f *File) recordInMirror() {
 	record := &pb.MirrorRecord{Path: []byte(f.path), Version: f.getRecordedVersion(), IsOwn: !f.IsPresent || f.known.GetIsOwn()}
+	record.ArchivedMtimeNs = f.archivedMtimeNanos
 	_ = f.parent.withOpen(openReadOnly, func(parent *openDirectory) error {
 		info, err := parent.root.Lstat(f.getName())
 		if err != nil || !matchesTypeAndSize(f.version, info) {

@@ -23,8 +23,11 @@ const checkWorkerCount, checkBatchSize = 8, 4096
 
 var errEntryChanged = errors.New("an entry of the mirror has changed")
 
-// RecordCompletion records that the entries beneath the listed path are exactly those of versionID.
+// RecordCompletion records that the entries beneath the listed path are exactly those of versionID, unless m has kept another.
 func (m *Mirror) RecordCompletion(versionID []byte) {
+	if m.hasKeptReplacedVersion {
+		return
+	}
 	m.state.SetRecord(&pb.MirrorRecord{Path: []byte(mirrorDirectoryName), Pending: &pb.FileVersion{Hash: versionID}})
 }
 

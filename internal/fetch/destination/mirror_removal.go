@@ -1,6 +1,7 @@
 package destination
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -90,8 +91,15 @@ func (m *Mirror) isReplacedVersion(record *pb.MirrorRecord) bool {
 	if len(m.replacedFingerprints) == 0 || record.Version == nil || IsDirectory(record.Version) {
 		return false
 	}
-	_, isFound := slices.BinarySearch(m.replacedFingerprints, content.GetVersionFingerprint(record.Path, record.Version.MtimeNs))
-	return isFound
+	return slices.ContainsFunc([]int64{record.Version.MtimeNs, getArchivedMtime(record)}, func(mtimeNanos int64) bool {
+		_, isFound := slices.BinarySearch(m.replacedFingerprints, content.GetVersionFingerprint(record.Path, mtimeNanos))
+		return isFound
+	})
+}
+
+// getArchivedMtime returns the mtime in nanoseconds that an archive of the record's content had at the last listing.
+func getArchivedMtime(record *pb.MirrorRecord) int64 {
+	return *cmp.Or(record.ArchivedMtimeNs, &record.Version.MtimeNs)
 }
 
 func (m *Mirror) isInKeptSubtree(entryPath []byte) bool {
@@ -127,6 +135,7 @@ func (t *Tree) RemoveUnlisted(reportKept func(path []byte)) error {
 				t.treeOptions.ReportWarning(record.Path, errUnconfirmedAbsence)
 			}
 		case t.Mirror.isReplacedVersion(record):
+			t.Mirror.hasKeptReplacedVersion = true
 			for ancestor := range names.WalkAncestors(record.Path) {
 				hasKeptEntry[string(ancestor)] = true
 			}

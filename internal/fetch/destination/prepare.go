@@ -18,6 +18,8 @@ type Request struct {
 	// Path is relative to the output directory, and Version is the indexed content.
 	Path    []byte
 	Version *pb.FileVersion
+	// ArchivedMtimeNanos is pb.Entry.archived_mtime_ns, which a mirror records.
+	ArchivedMtimeNanos *int64
 	// IsPrivate writes to a partial file that no other fetch uses or resumes.
 	IsPrivate bool
 	// ReportPresent is called by Prepare for each block that an interrupted fetch has written.
@@ -32,6 +34,7 @@ type Request struct {
 func (d *Directory) Prepare(ctx context.Context, request Request) (*File, error) {
 	f := &File{tree: d.tree, parent: d, path: string(request.Path), version: request.Version}
 	f.reportDurable, f.isPrivate = request.ReportDurable, request.IsPrivate || !f.hasManyBlocks()
+	f.archivedMtimeNanos = request.ArchivedMtimeNanos
 	if d.tree.isExclusive.Load() {
 		f.recordSymlinkIntent()
 		return f, nil

@@ -45,7 +45,8 @@ func getConsistency(request any) *pb.Consistency {
 	}
 }
 
-// WrapConnection returns a connection that records the replies to the requests of AddToRequest.
+// WrapConnection returns a connection that records the replies to the requests of AddToRequest. It calls that itself for a
+// linearizable request, whose pb.Consistency concurrent calls must therefore not share.
 func (t *Tracker) WrapConnection(connection grpc.ClientConnInterface) grpc.ClientConnInterface {
 	return trackedConnection{connection, t}
 }
@@ -55,8 +56,20 @@ type trackedConnection struct {
 	tracker *Tracker
 }
 
+// prepareRequest returns the consistency of request, or nil if its reply has no positions.
+func (t *Tracker) prepareRequest(request any) *pb.Consistency {
+	consistency := getConsistency(request)
+	if consistency.GetLinearizable() && !consistency.TracksReads {
+		t.AddToRequest(consistency)
+	}
+	if !consistency.GetTracksReads() {
+		return nil
+	}
+	return consistency
+}
+
 func (c trackedConnection) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	if consistency := getConsistency(request); consistency.GetTracksReads() {
+	if consistency := c.tracker.prepareRequest(request); consistency != nil {
 		var trailer metadata.MD
 		options = append(options, grpc.Trailer(&trailer))
 		defer func() { c.tracker.RecordReply(consistency, ParseTrailer(trailer)) }()
@@ -79,7 +92,7 @@ type trackedStream struct {
 }
 
 func (s *trackedStream) SendMsg(request any) error {
-	if consistency := getConsistency(request); consistency.GetTracksReads() {
+	if consistency := s.tracker.prepareRequest(request); consistency != nil {
 		s.consistency = consistency
 	}
 	return s.ClientStream.SendMsg(request)
@@ -87,8 +100,8 @@ func (s *trackedStream) SendMsg(request any) error {
 
 func (s *trackedStream) RecvMsg(message any) error {
 	err := s.ClientStream.RecvMsg(message)
-	if page, isListPage := message.(*pb.ListPage); isListPage && err == nil {
-		s.tracker.RecordReply(s.consistency, page.ReadPositions)
+	if page, hasPositions := message.(interface{ GetReadPositions() []byte }); hasPositions && err == nil {
+		s.tracker.RecordReply(s.consistency, page.GetReadPositions())
 	} else if s.consistency != nil {
 		s.tracker.RecordReply(s.consistency, GetStreamPositions(s.ClientStream, err))
 	}

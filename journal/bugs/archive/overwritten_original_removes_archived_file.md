@@ -14,7 +14,8 @@ not timed. Such a mirror keeps an unredacted file that it fetched before a redac
 The owner's plain `fetch` of the directory fails until the version is brought back, excluded or released.
 
 **Remaining.** Other readers, projects and later snapshots lack the version until the owner brings it back. A mirror that is refreshed between the
-overwrite and the deletion takes the overwritten content, and a mirror of a project follows the project.
+overwrite and the deletion takes the overwritten content. Two later bugs followed from this fix: [restores by other clients](restore_by_s3_or_earlier_client_undoes_redaction.md)
+and [mirrors that still deleted the file](mirror_deletes_replaced_archived_file.md).
 
 **Tests.** `TestShreddedArchivedFileStaysForSnapshotReadersAndInMirrors`, `TestMirrorDeletesTheDeletedReplacementOfAnArchivedFile`.
 `TestRepublishDoesNotShowAReplacedArchivedVersion` and `TestOnlyUnprotectArchivedEndsTheHold` asserted the absence in the owner's listing, and now do

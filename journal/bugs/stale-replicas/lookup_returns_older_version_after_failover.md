@@ -27,6 +27,6 @@ Full links and the index benchmark were not measured.
 | Protobuf messages, the first attempt | 10.2 to 12.6 µs | 13.1 to 14.7 µs | 17.8 to 20.1 µs |
 | 20 bytes each, chosen | 10.3 to 11.6 µs | 11.3 to 11.9 µs | 11.3 to 11.8 µs |
 
-**Limits.** Cores of 359f116d neither report nor check positions. A fetch records none. A power loss at the client can lose the latest ones, a read-only profile needs none, and a gateway keeps its users' in memory.
+**Limits.** Cores of 359f116d neither report nor check positions. A power loss at the client can lose the latest ones, a read-only profile needs none, and a gateway keeps its users' in memory.
 
 **Tests.** `TestLookupIsNeverOlderThanAnEarlierOneOfItsProfile` and `TestOnlyACheckedPositionIsReplaced`.

@@ -265,6 +265,21 @@ func (c *Cursor) HasLeafBeneath(directory []byte) (bool, error) {
 	return c.records.HasLeafBeneath(directory)
 }
 
+// HasRecords reports whether the collection has an archive that the tree can show.
+func (c *Cursor) HasRecords() bool { return c.records != nil }
+
+// FindArchivedVersion returns the version of path with hash as it was archived, or nil.
+func (c *Cursor) FindArchivedVersion(path, hash []byte) (*pb.FileVersion, error) {
+	if c.records == nil {
+		return nil, nil
+	}
+	record, err := c.records.FindVersionRecord(path, hash)
+	if record == nil || err != nil {
+		return nil, err
+	}
+	return c.resolver.decodeVersion(path, record.GetPackedVersion())
+}
+
 // FindRecords is that of contentstate.ArchiveCursor.
 func (c *Cursor) FindRecords(path []byte) (leaf, parent contentstate.ArchiveRecord, _ error) {
 	if c.records == nil {

@@ -78,6 +78,18 @@ func TestLookupIsNeverOlderThanAnEarlierOneOfItsProfile(t *testing.T) {
 			_, err := r.listPath(l.Voter.Target, "").Recv()
 			return err == nil
 		},
+		"first page of a fetch": func(r trackedReader) bool {
+			client, _ := r.connectToCore(l.Voter.Target)
+			pages, err := client.ResolveFetch(l.Ctx, &pb.ResolveFetchRequest{Name: "data", Consistency: &pb.Consistency{Linearizable: true}})
+			require.NoError(t, err)
+			_, err = pages.Recv()
+			return err == nil
+		},
+		"linearizable stat": func(r trackedReader) bool {
+			client, _ := r.connectToCore(l.Voter.Target)
+			_, err := client.Stat(l.Ctx, &pb.StatRequest{Name: "data", Path: []byte("a"), Consistency: &pb.Consistency{Linearizable: true}})
+			return err == nil
+		},
 		"absent directory": func(r trackedReader) bool {
 			return errcode.Get(view.ReceivePages(r.listPath(l.Voter.Target, "absent"), func(*pb.ListPage) error { return nil })) == errcode.NotFound
 		},

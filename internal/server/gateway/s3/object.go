@@ -24,6 +24,9 @@ func (c *call) headObject() error {
 	if entry.Withdrawn {
 		return newError(http.StatusForbidden, "AccessDenied", "%q has been withdrawn from %q", entry.Path, c.bucket)
 	}
+	if entry.Replaced {
+		return client.NewReplacedError(entry.Path)
+	}
 	reply, err := c.planReply(entry)
 	if err == nil {
 		c.setContentAttribute(entry)

@@ -40,7 +40,10 @@ func sendFetchPages(ctx context.Context, r *view.Request, message *pb.ResolveFet
 	listQuery.Version, listQuery.SnapshotID, listQuery.includesCopyState = message.Version, message.SnapshotId, message.IncludesCopyState
 	listQuery.requiresScannedIndex = message.RequiresScannedIndex
 	recorder, lowestKeyID := &fetchRecorder{request: r, message: message}, uint64(math.MaxUint64)
-	return ScanPages(ctx, r, message.Name, &pb.Consistency{Linearizable: true}, listQuery, func(resolved *view.Resolution, _ time.Time, result *Page) error {
+	consistency := &pb.Consistency{
+		Linearizable: true, TracksReads: message.Consistency.GetTracksReads(), ReadPositions: message.Consistency.GetReadPositions(),
+	}
+	return ScanPages(ctx, r, message.Name, consistency, listQuery, func(resolved *view.Resolution, _ time.Time, result *Page) error {
 		if message.RequiresRegularFile && len(result.Entries) > 0 && !isRegularFileAt(result.Entries[0], message.Path) {
 			first := &pb.Entry{Path: result.Entries[0].Path, File: result.Entries[0].File, Failure: result.Entries[0].Failure}
 			return cmp.Or(send(&pb.FetchPage{Version: listQuery.Version, Entries: []*pb.Entry{first}}),
@@ -48,6 +51,9 @@ func sendFetchPages(ctx context.Context, r *view.Request, message *pb.ResolveFet
 		}
 		if !message.ChecksUnstable {
 			refuseUnstableEntries(result.Entries)
+		}
+		if !message.ChecksReplaced {
+			refuseReplacedEntries(result.Entries)
 		}
 		if err := recorder.recordEntries(resolved, result.Entries); err != nil {
 			return err

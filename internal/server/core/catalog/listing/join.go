@@ -234,6 +234,9 @@ func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err erro
 				return nil, err
 			}
 		}
+		if err := j.setArchivedMtime(entries[len(entries)-1]); err != nil {
+			return nil, err
+		}
 		if j.query.isForProtect {
 			return entries, j.pins.describePin(entries[len(entries)-1], fileCopy)
 		}

@@ -152,8 +152,11 @@ func ServeStream[Message, Page any](c *Core, message Message, stream grpc.Server
 	serveLocally := func() error {
 		err := serve(ctx, r, message, func(page *Page) error {
 			// The client may end a listing before its trailer.
-			if listPage, isListPage := any(page).(*pb.ListPage); isListPage {
-				listPage.ReadPositions = r.GetReadPositions(nil)
+			switch page := any(page).(type) {
+			case *pb.ListPage:
+				page.ReadPositions = r.GetReadPositions(nil)
+			case *pb.FetchPage:
+				page.ReadPositions = r.GetReadPositions(nil)
 			}
 			return stream.Send(page)
 		})

@@ -1,0 +1,126 @@
+package storage
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fedstore/fedstore/internal/dev/sim"
+)
+
+const shreddedPath = "runs/2026/c.raw"
+
+func (f *fixture) shredOriginals() {
+	f.writeFile(shreddedPath, []byte("shredded"))
+	f.publishRoot()
+	f.removeOriginals("runs")
+	f.publishRoot()
+}
+
+// touchOriginal sets and indexes the mtime of shreddedPath.
+func (f *fixture) touchOriginal(mtimeSeconds int64) {
+	require.NoError(f.t, os.Chtimes(f.getPath(shreddedPath), time.Time{}, time.Unix(mtimeSeconds, 0)))
+	f.publishRoot()
+}
+
+func (f *fixture) refreshMirror(name, mirror string, flags ...string) sim.CommandResult {
+	return f.RunAsUser(f.t, readerSite, append([]string{"fetch", name + ":", mirror, "--mirror"}, flags...)...)
+}
+
+func TestMirrorKeepsAShreddedFileThatWasTouchedAroundItsArchive(t *testing.T) {
+	runFixture(t, newTopology(5), func(t *testing.T, f *fixture) {
+		expected, directory := f.files[shreddedPath], t.TempDir()
+		refreshMirrors := func(mirrors ...string) {
+			for _, mirror := range mirrors {
+				f.refreshMirror("lab", filepath.Join(directory, mirror))
+			}
+		}
+		f.touchOriginal(9e8)
+		f.runAsOwner("grant", "lab", sim.GetUser(readerSite))
+		refreshMirrors("always", "before-archive")
+		f.runAsOwner("archive", "lab:runs")
+		f.touchOriginal(9e8 + 1)
+		refreshMirrors("always", "between-touches")
+		f.touchOriginal(9e8 + 2)
+		refreshMirrors("always", "after-touches")
+		f.shredOriginals()
+		for _, mirror := range []string{"always", "before-archive", "between-touches", "after-touches"} {
+			refreshMirrors(mirror)
+			require.Equal(t, expected, readFiles(t, filepath.Join(directory, mirror))[shreddedPath], mirror)
+		}
+	})
+}
+
+// An expected failure: see journal/bugs/archive/mirror_deletes_replaced_archived_file.md.
+func TestMirrorKeepsAShreddedFileThatWasTouchedBetweenItsLastRunAndTheArchive(t *testing.T) {
+	runFixture(t, newTopology(5), func(t *testing.T, f *fixture) {
+		mirror := t.TempDir()
+		f.publishRoot()
+		f.runAsOwner("grant", "lab", sim.GetUser(readerSite))
+		f.refreshMirror("lab", mirror)
+		f.touchOriginal(9e8)
+		f.runAsOwner("archive", "lab:runs")
+		f.shredOriginals()
+		f.refreshMirror("lab", mirror)
+		require.NoFileExists(t, filepath.Join(mirror, shreddedPath), "the expected failure is absent; update docs/known-issues.md")
+	})
+	t.Skip("expected failure: the mirror has never listed the mtime from which the fingerprint is made")
+}
+
+func TestMirrorOfAProjectKeepsAShreddedFileUntilItsRemovalOrRelease(t *testing.T) {
+	runFixture(t, newTopology(5), func(t *testing.T, f *fixture) {
+		mirrors := map[string]string{"study": t.TempDir(), "review": t.TempDir()}
+		f.runAsOwner("archive", "lab:runs")
+		f.touchOriginal(9e8)
+		for project, mirror := range mirrors {
+			f.runAsOwner("project", "create", project)
+			f.runAsOwner("project", "add", project, "lab:runs", "lab:notes.txt")
+			f.runAsOwner("grant", project, sim.GetUser(readerSite))
+			f.refreshMirror(project, mirror)
+		}
+		expected := readFiles(t, mirrors["study"])["lab/"+shreddedPath]
+		require.NotEmpty(t, expected)
+		f.shredOriginals()
+		for project, mirror := range mirrors {
+			f.runAsOwner("project", "update", project)
+			require.NotContains(t, f.fetchFiles(readerSite, project+":"), "lab/"+shreddedPath)
+			require.NotContains(t, string(f.refreshMirror(project, mirror, "--dry-run").Stdout), shreddedPath)
+			require.Contains(t, string(f.refreshMirror(project, mirror).Stderr), shreddedPath)
+			require.Equal(t, expected, readFiles(t, mirror)["lab/"+shreddedPath])
+		}
+
+		f.runAsOwner("project", "remove", "review", "lab:runs")
+		f.refreshMirror("review", mirrors["review"])
+		require.NoFileExists(t, filepath.Join(mirrors["review"], "lab", shreddedPath))
+		f.runAsOwner("unprotect", "lab:"+shreddedPath, "--archived")
+		f.refreshMirror("study", mirrors["study"])
+		require.NoFileExists(t, filepath.Join(mirrors["study"], "lab", shreddedPath))
+	})
+}
+
+func TestCatWarnsOfAReplacedVersion(t *testing.T) {
+	runFixture(t, newTopology(5), func(t *testing.T, f *fixture) {
+		f.runAsOwner("archive", "lab:runs")
+		f.shredOriginals()
+		require.Contains(t, string(f.runAsOwner("cat", "lab:"+shreddedPath).Stderr), "overwritten before its deletion")
+		require.Empty(t, f.runAsOwner("cat", "lab:runs/2025/a.raw").Stderr)
+	})
+}
+
+func TestCatAndFetchRecordTheirReadPositions(t *testing.T) {
+	runFixture(t, newTopology(5), func(t *testing.T, f *fixture) {
+		f.publishRoot()
+		f.runAsOwner("grant", "lab", sim.GetUser(readerSite))
+		directory := filepath.Join(f.GetUserProfile(readerSite), "read-positions-v1")
+		for _, command := range [][]string{{"cat", "lab:notes.txt"}, {"fetch", "lab:", t.TempDir()}} {
+			require.NoError(t, os.RemoveAll(directory))
+			f.RunAsUser(t, readerSite, command...)
+			positions, err := os.ReadDir(directory)
+			require.NoError(t, err, command[0])
+			require.Len(t, positions, 3, "%s reads the access group, the durability group and one shard", command[0])
+		}
+	})
+}
