@@ -14,6 +14,8 @@ const (
 	admissionTimeout = 10 * time.Second
 	// slotRenewalInterval is a fifth of the time after which the core frees an upload's slot.
 	slotRenewalInterval = time.Second
+	// maxIdleSlotDuration is how long an upload keeps its slot while it waits for another store, which an outage can delay for an hour.
+	maxIdleSlotDuration = 3 * time.Second
 	// A stripe of up to maxUnadmittedSize bytes of payload sends about as much as its handshakes.
 	maxUnadmittedSize = 64 << 10
 	// A paced stream writes the bytes of pacingInterval at a time, and at least one TLS record.

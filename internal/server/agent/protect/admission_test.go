@@ -56,6 +56,44 @@ func TestUploadWaitsForItsSlotAndReportsActivity(t *testing.T) {
 	<-ended
 }
 
+// outageClient reassigns no group before outageEnd is closed.
+type outageClient struct {
+	pb.DurabilityClient
+	outageEnd chan struct{}
+}
+
+func (c outageClient) ReassignGroups(
+	ctx context.Context, request *pb.ReassignGroupsRequest, options ...grpc.CallOption,
+) (*pb.GetStripeResponse, error) {
+	select {
+	case <-c.outageEnd:
+		return c.DurabilityClient.ReassignGroups(ctx, request, options...)
+	case <-ctx.Done():
+		return nil, errcode.New(errcode.Invalid, "the upload has kept its slot during the outage")
+	}
+}
+
+func TestUploadThatWaitsForAStoreReleasesItsSlot(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 4, 2, 2)
+	f.addFiles(2 << 20)
+	client := outageClient{pb.NewDurabilityClient(f.runtime.Core), make(chan struct{})}
+	var hasEnded atomic.Bool
+	for _, site := range []string{"site01", "site02"} {
+		f.interceptUploads(site, func(int) bool { return hasEnded.Load() })
+	}
+	_, err := f.runPipeline(f.Context(), client, func(p *jobPipeline) {
+		p.uploads = admissionFunc(func(request *pb.AdmitUploadRequest) (bool, error) {
+			if request.State == pb.AdmitUploadRequest_STATE_ENDED && hasEnded.CompareAndSwap(false, true) {
+				close(client.outageEnd)
+			}
+			return true, nil
+		})
+	})
+	require.NoError(t, err)
+	require.Equal(t, f.contents, f.restoreFiles())
+}
+
 func TestUploadProceedsWithoutAdmission(t *testing.T) {
 	t.Parallel()
 	for size, expectsCall := range map[int]bool{1000: false, 2 << 20: true} {

@@ -39,6 +39,8 @@ type stripeUpload struct {
 	signals  *stripeSignals
 	// markMostlyAcknowledged is called when more than half of the groups are acknowledged.
 	markMostlyAcknowledged func()
+	// releaseSlot may be called repeatedly.
+	releaseSlot func()
 	// sentBytes counts the fragments' bytes of all attempts.
 	sentBytes atomic.Uint64
 
@@ -93,9 +95,9 @@ func (p *jobPipeline) sendStripe(
 		attempts: make([]*attempt, geometry.GetGroupCount()),
 	}
 	upload.encoder.limiter = p.job.Limiter
-	releaseSlot := upload.waitForSlot(ctx)
+	upload.releaseSlot = upload.waitForSlot(ctx)
 	upload.markMostlyAcknowledged = sync.OnceFunc(func() {
-		releaseSlot()
+		upload.releaseSlot()
 		p.sendingStripeCount.Add(-1)
 	})
 	defer upload.markMostlyAcknowledged()
@@ -246,7 +248,9 @@ func (u *stripeUpload) replaceFailedAttempt(ctx context.Context, failed *attempt
 		return nil, errcode.New(errcode.Unavailable, "group %d of stripe %d failed %d times: %w", failed.groupIndex, u.stripeID, failed.number+1, cause)
 	}
 	u.pipeline.logger.Warn("reassigning a failed group", "stripe_id", u.stripeID, "group_index", failed.groupIndex, "error", cause)
+	slotTimer := time.AfterFunc(maxIdleSlotDuration, u.releaseSlot)
 	reassignment, err := u.pipeline.session.reassignGroup(ctx, &pb.ReassignGroupsRequest{StripeId: u.stripeID, GroupIndexes: []uint32{uint32(failed.groupIndex)}})
+	slotTimer.Stop()
 	if err != nil {
 		return nil, fmt.Errorf("reassign group %d of stripe %d: %w (its upload failed: %s)", failed.groupIndex, u.stripeID, err, cause.Error())
 	}
