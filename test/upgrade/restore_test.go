@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"errors"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -34,9 +35,16 @@ func TestBackupOfEachReleaseIsRestoredWithUnconfirmedDisks(t *testing.T) {
 			f.startNodes(t, simtest.GetExecutable(), site, "core")
 		}
 		var status struct {
+			Current bool
 			Stripes struct{ Total, Unconfirmed int }
 		}
-		simtest.WaitUntil(t, func() error { return f.RunJSON(t.Context(), f.GetAdminProfile(restorer), &status, "status") })
+		simtest.WaitUntil(t, func() error {
+			err := f.RunJSON(t.Context(), f.GetAdminProfile(restorer), &status, "status")
+			if err == nil && !status.Current {
+				err = errors.New("the restored cores have no majority yet")
+			}
+			return err
+		})
 		require.NotZero(t, status.Stripes.Total)
 		require.Equal(t, status.Stripes.Total, status.Stripes.Unconfirmed)
 
