@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,6 +75,12 @@ func (p *probedFile) isOriginal(isNewMount bool) bool {
 	return !isNewMount && p.stat.Inode == p.Inode && (p.CtimeNanos == 0 || !p.birthTime.After(time.Unix(0, p.CtimeNanos)))
 }
 
+// seemsCopied is seemsUnchanged, except that the mtime may have lost precision, as in a tar archive.
+func (p *probedFile) seemsCopied() bool {
+	return p.err == nil && p.stat.Size == p.Size && p.stat.MtimeNanos <= p.MtimeNanos &&
+		time.Unix(0, p.stat.MtimeNanos).Unix() == time.Unix(0, p.MtimeNanos).Unix()
+}
+
 // markIfCopied calls markAsCopy if, among the first recorded files beneath path, a device has copies and no original, or if
 // all of them have neither and isRestoreStarting. A file whose record is from the index counts as a copy only on a mount that is
 // new to the cache.
@@ -85,7 +92,7 @@ func (s *scanner) markIfCopied(path string, isNewMount bool) error {
 	isRestoreStarting := sync.OnceValue(func() bool { return s.isRestoreStarting(path, time.Unix(0, lastCtimeNanos)) })
 	err := s.probeFiles(path, isSkipped, func(probed probedFile) bool {
 		isOriginal := probed.isOriginal(isNewMount)
-		if isOriginal || probed.seemsUnchanged() && (isNewMount || probed.IsExamined()) {
+		if isOriginal || probed.seemsCopied() && (isNewMount || probed.IsExamined()) {
 			hasOriginal[probed.stat.Device] = hasOriginal[probed.stat.Device] || isOriginal
 		}
 		fileCount, lastCtimeNanos = fileCount+1, max(lastCtimeNanos, probed.CtimeNanos)
@@ -100,17 +107,26 @@ func (s *scanner) markIfCopied(path string, isNewMount bool) error {
 	return err
 }
 
-// markIfRefilled calls markAsCopy if the first recorded files beneath path have minRefilledFileCount copies and no original.
+// markIfRefilled calls markAsCopy if the recorded files beneath path, or the first maxProbedFileCount, have minRefilledFileCount
+// copies and no original. Hidden originals do not count, since "rm *" leaves them.
 func (s *scanner) markIfRefilled(path string) error {
-	hasOriginal, copyCount, fileCount := false, 0, 0
-	isSkipped := func(filePath string) bool { return s.isBeneathOtherMount(filePath, path) }
+	hasOriginal, hasHiddenOriginal, copyCount, fileCount := false, false, 0, 0
+	isHidden := func(filePath string) bool { return strings.Contains("/"+filePath[len(path):], "/.") }
+	isSkipped := func(filePath string) bool {
+		return hasHiddenOriginal && isHidden(filePath) || s.isBeneathOtherMount(filePath, path)
+	}
 	err := s.probeFiles(path, isSkipped, func(probed probedFile) bool {
 		// Without a record of the examination, nothing tells an original from a copy.
-		if hasOriginal = probed.isOriginal(false) || !probed.IsExamined(); probed.seemsUnchanged() && probed.isLocal {
+		switch isOriginal := probed.isOriginal(false) || !probed.IsExamined(); {
+		case isOriginal && isHidden(probed.path):
+			hasHiddenOriginal = true
+		case isOriginal:
+			hasOriginal = true
+		case probed.seemsCopied() && probed.isLocal:
 			copyCount++
 		}
 		fileCount++
-		return !hasOriginal && fileCount < maxProbedFileCount
+		return !hasOriginal && (fileCount != maxProbedFileCount || copyCount < minRefilledFileCount)
 	})
 	if err != nil || hasOriginal || copyCount < minRefilledFileCount {
 		return err
@@ -118,14 +134,14 @@ func (s *scanner) markIfRefilled(path string) error {
 	return s.markAsCopy(path)
 }
 
-// checkRefilledAncestors calls markIfRefilled once for each present directory above path.
+// checkRefilledAncestors calls markIfRefilled once for the root and each present directory above path.
 func (s *scanner) checkRefilledAncestors(path string, old *statcache.Record) {
 	for i := range len(path) {
-		if path[i] != '/' {
+		if i > 0 && path[i] != '/' {
 			continue
 		}
 		check, _ := s.copies.refillChecks.LoadOrStore(path[:i], sync.OnceValue(func() (isPresent bool) {
-			if isPresent = !s.isDirectoryAbsent(path[:i]); isPresent && !s.isUnconfirmed(path, old) {
+			if isPresent = i == 0 || !s.isDirectoryAbsent(path[:i]); isPresent && !s.isUnconfirmed(path, old) {
 				_ = s.markIfRefilled(path[:i]) // A failed cache also refuses the deletion.
 			}
 			return isPresent

@@ -181,3 +181,65 @@ func TestPartialFileAmongOriginalsWithholdsNoDeletion(t *testing.T) {
 	require.Empty(t, f.failures)
 	require.Equal(t, 2, len(f.index))
 }
+
+func TestPartialRestoreOfAnotherToolDeletesNothing(t *testing.T) {
+	for name, test := range map[string]struct {
+		directory       string
+		originalPaths   []string
+		absentCount     int
+		isTruncated     bool
+		isRecreated     bool
+		expectsDeletion bool
+	}{
+		"whole seconds":                {directory: "raw/", originalPaths: []string{"README"}, isTruncated: true},
+		"whole seconds, new directory": {directory: "raw/", originalPaths: []string{"README"}, isTruncated: true, isRecreated: true},
+		"hidden file":                  {directory: "raw/", originalPaths: []string{"README", "raw/.gitkeep"}},
+		"hidden directory in the root": {originalPaths: []string{".git/HEAD", ".git/config"}},
+		"last files":                   {directory: "raw/", originalPaths: []string{"README"}, absentCount: maxProbedFileCount},
+		"visible original":             {directory: ".raw/", originalPaths: []string{".raw/.gitkeep", ".raw/z"}, expectsDeletion: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, test.originalPaths...)
+			var paths []string
+			for i := range test.absentCount + 1 + minRefilledFileCount {
+				paths = append(paths, fmt.Sprintf("%sf%04d", test.directory, i))
+				f.writeFile(paths[i], 1, 10)
+				if test.isTruncated {
+					require.NoError(t, os.Chtimes(f.getPath(paths[i]), time.Time{}, time.Unix(1, 5e8)))
+				}
+			}
+			require.NoError(t, f.runScan(Job{}))
+			for _, path := range paths {
+				require.NoError(t, os.Remove(f.getPath(path)))
+			}
+			if test.isRecreated {
+				require.NoError(t, os.Remove(f.getPath(test.directory)))
+			}
+			time.Sleep(fineTick)
+			for _, path := range paths[test.absentCount+1:] {
+				f.writeFile(path, 1, 10)
+			}
+			if test.expectsDeletion {
+				f.requireExactScan(Job{})
+				return
+			}
+			for range 2 {
+				require.NoError(t, f.runScan(Job{}))
+				require.Equal(t, len(paths)+len(test.originalPaths), len(f.index))
+				require.NotEmpty(t, f.failures)
+			}
+			f.requireExactScan(Job{ConfirmDeletions: true})
+		})
+	}
+}
+
+func TestDeletionBesideAHiddenFileAndOneCopyNeedsNoConfirmation(t *testing.T) {
+	f := newFixture(t, ".gitkeep", "copied", "deleted")
+	require.NoError(t, os.Rename(f.getPath("copied"), f.getPath("deleted")))
+	time.Sleep(fineTick)
+	stat, err := os.Stat(f.getPath("deleted"))
+	require.NoError(t, err)
+	f.writeFile("copied", 1, int(stat.Size()))
+	require.NoError(t, os.Remove(f.getPath("deleted")))
+	f.requireExactScan(Job{})
+}

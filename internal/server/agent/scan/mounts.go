@@ -162,6 +162,7 @@ func (s *scanner) checkClearedMount(path string) error {
 // probedFile is a recorded file or link with the result of its lookup.
 type probedFile struct {
 	statcache.Record
+	path      string
 	stat      dataset.Stat
 	birthTime time.Time
 	isLocal   bool
@@ -184,7 +185,7 @@ func (s *scanner) probeFiles(path string, isSkipped func(path string) bool, visi
 			s.Filter.CoversEntry(cached.Path, false) || isSkipped(cached.Path) {
 			continue
 		}
-		probed := probedFile{Record: cached.Record}
+		probed := probedFile{Record: cached.Record, path: cached.Path}
 		var directory *dataset.Directory
 		if directory, probed.err = s.Root.OpenDirectory(directoryPath); probed.err == nil {
 			if probed.stat, probed.err = directory.GetStat(name); probed.err == nil {

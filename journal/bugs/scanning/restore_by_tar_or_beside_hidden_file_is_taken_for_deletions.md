@@ -1,0 +1,17 @@
+# A restore by tar, beside a hidden file or of the last files is taken for deletions
+
+**Found by** a tester (a model), as gaps of [the fix for emptied directories](refilled_directory_is_taken_for_deletions.md).
+
+**How it showed.** During a partial restore, `publish` exited 0 and deleted the other files from the index, and `project update` from a project. The restore was a `tar xf`,
+or `rm raw/*` had left `.gitkeep`, or no restored file was among the first 4,096 by name.
+
+**Cause.** A copy needed its recorded mtime in nanoseconds, any original ended the probe, and so did its 4,096th file.
+
+**Fix.** A copy may have an earlier mtime within the same second. A rewritten file has a later one. The rule of three copies ignores hidden originals,
+continues beyond 4,096 files until it meets an original, and covers the root too. The rule of one copy still respects hidden originals, so a `cp -p` of one file needs no confirmation.
+
+**Cost.** The probe of a directory has no fixed bound: it takes one `stat` for each deleted or replaced file before the first original. Its time was not measured.
+
+**Not covered.** A restore that keeps no mtime or rounds it up, and one beside a visible original. The rule of three copies applies only to local file systems.
+
+**Test.** `TestPartialRestoreOfAnotherToolDeletesNothing`, `TestDeletionBesideAHiddenFileAndOneCopyNeedsNoConfirmation`.
