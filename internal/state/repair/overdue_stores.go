@@ -19,7 +19,7 @@ func ListOverdueStores(reader kv.Reader, table *keyspace.SiteTable, nowNanos int
 	p := newPolicy(table, header, nowNanos)
 	for _, site := range table.Sites {
 		for _, store := range site.Stores {
-			if !placement.IsStoreOnline(site, store) && p.isOverdue(site, store, 1) {
+			if p.isOverdue(site, store, 1) {
 				stores = append(stores, store)
 			}
 		}
@@ -39,21 +39,29 @@ func FailOverdueStores(reader kv.Reader, table *keyspace.SiteTable, nowNanos int
 	return err
 }
 
-// UnrepairableCheck reports whether a stripe has a group in an overdue store, and no site can take that group.
+// UnrepairableCheck reports whether a stripe has a group in an overdue store or on overdue disks, and no site can take that group.
 type UnrepairableCheck func(stripeID uint64) (bool, error)
 
-// NewUnrepairableCheck returns nil if the overdue stores have no groups, or while their repair makes progress. A site
+// NewUnrepairableCheck returns nil if the overdue stores and disks have no groups, or while their repair makes progress. A site
 // that has only paused repair counts as a target.
 func NewUnrepairableCheck(reader kv.Reader, planner placement.Planner, nowNanos int64) (UnrepairableCheck, error) {
 	table := planner.Table
-	stores, err := ListOverdueStores(reader, table, nowNanos)
-	for _, site := range table.Sites {
-		stores = slices.DeleteFunc(stores, func(store *pb.StorageStore) bool {
-			return stripestate.GetSharedStripeCount(store, store) == 0 || site.ReleasingBytes > 0 && slices.Contains(site.Stores, store)
-		})
-	}
-	if err != nil || len(stores) == 0 {
+	header, err := keyspace.GetHeader(reader)
+	if err != nil {
 		return nil, err
+	}
+	p := newPolicy(table, header, nowNanos)
+	var stores []*pb.StorageStore
+	for _, site := range table.Sites {
+		for _, store := range site.Stores {
+			if site.ReleasingBytes == 0 && stripestate.GetSharedStripeCount(store, store) > 0 &&
+				(p.isOverdue(site, store, 1) || countUsedDisks(store, p.isDiskOverdue) > 1) {
+				stores = append(stores, store)
+			}
+		}
+	}
+	if len(stores) == 0 {
+		return nil, nil
 	}
 	return func(stripeID uint64) (bool, error) {
 		for _, store := range stores {
@@ -62,7 +70,7 @@ func NewUnrepairableCheck(reader kv.Reader, planner placement.Planner, nowNanos 
 				return false, err
 			}
 			if hasGroup {
-				if isMissing, err := isTargetMissing(reader, planner, stripeID, store); isMissing || err != nil {
+				if isMissing, err := p.isTargetMissing(reader, planner, stripeID, store); isMissing || err != nil {
 					return isMissing, err
 				}
 			}
@@ -71,8 +79,24 @@ func NewUnrepairableCheck(reader kv.Reader, planner placement.Planner, nowNanos 
 	}, nil
 }
 
-// isTargetMissing reports whether the group of a stripe in store has neither a target nor an exchange.
-func isTargetMissing(reader kv.Reader, planner placement.Planner, stripeID uint64, store *pb.StorageStore) (bool, error) {
+// isDiskOverdue reports whether disk has failed, and its grace period has ended.
+func (p policy) isDiskOverdue(disk *pb.StorageDisk) bool {
+	return disk.GetFailed() && p.hasElapsed(disk.FailedSinceNs, p.gracePeriod)
+}
+
+// isGroupLost reports whether the store of group is overdue, or more of its disks than its local parity covers.
+func (p policy) isGroupLost(table *keyspace.SiteTable, group *pb.Group) bool {
+	store, overdueCount := table.GetStore(group.Site, group.Store), 0
+	for _, fragment := range group.Fragments {
+		if p.isDiskOverdue(placement.GetDisk(store, fragment.DiskId)) {
+			overdueCount++
+		}
+	}
+	return overdueCount > 1 || p.isOverdue(table.GetSite(group.Site), store, 1)
+}
+
+// isTargetMissing reports whether the group of a stripe in store is lost, and has neither a target nor an exchange.
+func (p policy) isTargetMissing(reader kv.Reader, planner placement.Planner, stripeID uint64, store *pb.StorageStore) (bool, error) {
 	stripe, fragmentBytes, err := stripestate.LoadCommittedStripe(reader, stripeID)
 	if stripe == nil || len(stripe.PendingGroups) > 0 || planner.IsDeletionImminent(stripe) {
 		return false, err
@@ -82,7 +106,8 @@ func isTargetMissing(reader kv.Reader, planner placement.Planner, stripeID uint6
 		return placement.HasRemovedFragment(planner.Table, stripe, groupIndex, site)
 	}
 	planner.IsExcluded = func(site string) bool { return isExcluded(lostIndex, site) }
-	if lostIndex < 0 || len(planner.ListReplacements(stripe, lostIndex, fragmentBytes)) > 0 {
+	if lostIndex < 0 || !p.isGroupLost(planner.Table, stripe.Groups[lostIndex]) ||
+		len(planner.ListReplacements(stripe, lostIndex, fragmentBytes)) > 0 {
 		return false, err
 	}
 	_, exchange := planner.PlanExchange(stripe, lostIndex, fragmentBytes, isExcluded)

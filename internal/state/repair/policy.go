@@ -81,7 +81,7 @@ func isUnusable(disk *pb.StorageDisk) bool { return disk.GetFailed() || disk.Get
 // mustVacate reports whether a group on disk leaves the site when its store has no spare disk. A
 // failed disk first has the grace period to be replaced.
 func (p policy) mustVacate(disk *pb.StorageDisk) bool {
-	return disk.GetEvacuating() || disk.GetFailed() && p.hasElapsed(disk.FailedSinceNs, p.gracePeriod)
+	return disk.GetEvacuating() || p.isDiskOverdue(disk)
 }
 
 func (p policy) getRepairAction(group stripestate.IndexedGroup, margin int) repairAction {
