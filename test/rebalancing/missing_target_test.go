@@ -120,6 +120,26 @@ func TestSiteLeavesBesideAStripeWithoutATarget(t *testing.T) {
 	})
 }
 
+func TestLeaveOfALostSiteWaitsForTheErasureOfItsDisks(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, newRegionTopology(7), func(t *testing.T, federation *simtest.Federation) {
+		saveFiles(t, federation, 1, 3<<20)
+		fragments, site := listFragments(t, federation), listHolders(t, federation)[4]
+		loseSites(t, federation, site)
+		waitUntilRepaired(t, federation)
+		refusal := federation.RequireExit(t, 4, federation.GetAdminProfile(site), "site", "leave", site, "--timeout", "1m")
+		require.Contains(t, string(refusal.Stderr), "--erased")
+		for _, fragment := range fragments {
+			if fragment.Site == site {
+				require.Contains(t, string(refusal.Stderr), fragment.Disk)
+				federation.RunAsAdmin(t, site, "disk", "remove", fragment.Disk, "--erased")
+			}
+		}
+		federation.RunAsAdmin(t, site, "site", "leave", site, "--timeout", "1m")
+		federation.RunAsUser(t, owner, "protect", "data:", "--region", "north", "--timeout", "1m")
+	})
+}
+
 func TestLeaveWaitsForTheDeletionsOfAStoppedStore(t *testing.T) {
 	t.Parallel()
 	for _, isDeclaredLost := range []bool{false, true} {

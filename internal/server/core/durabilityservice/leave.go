@@ -166,12 +166,16 @@ func (s *service) getLeaveBlocker(ctx context.Context, state local.Snapshot, sit
 	return ""
 }
 
-// checkDisksErased fails while a disk of a lost store of site has a queued deletion. The departure does not wait for
-// such a disk, but every narrowing of its stripes does.
+// checkDisksErased fails while a disk of a lost store of site has a queued deletion, or a store that departed while site
+// was lost. The departure does not wait for such a disk, but every narrowing of its stripes does.
 func checkDisksErased(state local.Snapshot, site *pb.StorageSite) error {
 	var diskIDs []uint64
 	for _, store := range site.GetStores() {
-		if !placement.IsStoreLost(store) {
+		deletions, err := stripestate.ListStoreDeletions(state, site, store, 1)
+		if err != nil {
+			return err
+		}
+		if len(deletions) == 0 && !placement.IsStoreLost(store) {
 			continue
 		}
 		for _, disk := range store.Disks {
