@@ -12,8 +12,8 @@ import (
 func TestJobProgressCountsOneRepetitionOfAnUpload(t *testing.T) {
 	var progress jobProgress
 	for i, report := range []struct {
-		sentBytes       uint64
-		expectedSeconds time.Duration
+		sentBytes    uint64
+		expectedWait time.Duration
 	}{
 		{5, 0}, {5, 1}, {9, 0},
 		{0, 1}, {4, 0}, {9, 0},
@@ -21,15 +21,15 @@ func TestJobProgressCountsOneRepetitionOfAnUpload(t *testing.T) {
 		{10, 0}, {2, 1}, {3, 0},
 	} {
 		result := &pb.JobResult{Progress: &pb.ProtectProgress{SentBytes: report.sentBytes}}
-		require.Equal(t, report.expectedSeconds*time.Second, progress.recordReport(result, time.Second), "report %d", i)
+		require.Equal(t, report.expectedWait*time.Second, progress.recordReport(result, time.Second), "report %d", i)
 	}
 }
 
 func TestJobProgressSumsUpStalledAttemptsUntilAnUpload(t *testing.T) {
 	var progress jobProgress
 	for i, report := range []struct {
-		result          *pb.JobResult
-		expectedSeconds time.Duration
+		result       *pb.JobResult
+		expectedWait time.Duration
 	}{
 		{&pb.JobResult{Progress: &pb.ProtectProgress{WorkCount: 1}}, 0},
 		{&pb.JobResult{Progress: &pb.ProtectProgress{WorkCount: 2, StallReason: "a store is down"}}, 1},
@@ -37,6 +37,6 @@ func TestJobProgressSumsUpStalledAttemptsUntilAnUpload(t *testing.T) {
 		{&pb.JobResult{Progress: &pb.ProtectProgress{WorkCount: 4}, Error: &pb.Failure{}}, 2},
 		{&pb.JobResult{Progress: &pb.ProtectProgress{WorkCount: 5, SentBytes: 1}}, 0},
 	} {
-		require.Equal(t, report.expectedSeconds*time.Second, progress.recordReport(report.result, time.Second), "report %d", i)
+		require.Equal(t, report.expectedWait*time.Second, progress.recordReport(report.result, time.Second), "report %d", i)
 	}
 }

@@ -44,7 +44,8 @@ func testProjectProtectKeepsLatestVersion(f fixture, awaitUpgrade func()) {
 	f.protectFiles(expected)
 	awaitUpgrade()
 	f.runCommand("protect study:")
-	f.removePath("")
+	// The scan at the agent's start may still run, and would index a deletion.
+	f.requireNoError(os.Rename(f.getPath(""), f.getPath("")+"-moved"))
 	require.Equal(f.t, expected, f.fetchFiles("fetch survey: --source durable"))
 	require.Equal(f.t, expected, f.fetchFiles("fetch survey: --snapshot 0"))
 }
