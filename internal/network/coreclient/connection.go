@@ -43,6 +43,10 @@ type Connection struct {
 	routes     atomic.Pointer[routeTable]
 	routeMutex sync.Mutex                     // serializes replacements of routes
 	endpoints  map[transport.Target]*endpoint // guarded by routeMutex
+
+	// failedEndpoints maps the method of a client stream to the []*endpoint that its next stream skips, because they have failed
+	// before a reply. The caller repeats such a stream, and may do so only after their penalties have expired.
+	failedEndpoints sync.Map
 }
 
 // routeTable is the cores of one registry in order of preference. It is immutable.

@@ -48,6 +48,18 @@ func (c *fakeCore) ListUsers(_ *pb.Empty, stream grpc.ServerStreamingServer[pb.U
 	return err
 }
 
+type fakePublishing struct {
+	pb.UnimplementedPublishingServer
+	core *fakeCore
+}
+
+func (p fakePublishing) PublishChanges(stream pb.Publishing_PublishChangesServer) error {
+	if _, err := p.core.GetUser(stream.Context(), nil); err != nil {
+		return err
+	}
+	return stream.Send(&pb.ChangeAcknowledgement{})
+}
+
 type fixture struct {
 	*transporttest.Federation
 	cores  map[string]*fakeCore
@@ -61,6 +73,7 @@ func newFixture(t *testing.T) *fixture {
 	for _, site := range f.Trust.GetRegistry().Sites {
 		core := &fakeCore{site: site.Name, server: f.NewServer(principal.Principal{Site: site.Name, Role: principal.RoleCore, Name: "core"})}
 		pb.RegisterMembershipServer(core.server, core)
+		pb.RegisterPublishingServer(core.server, fakePublishing{core: core})
 		core.server.Start()
 		f.cores[site.Name] = core
 	}
@@ -86,6 +99,25 @@ func TestFailoverAndReturn(t *testing.T) {
 
 	f.UpdateSite("site02", func(site *pb.Site) { site.State = pb.SiteState_SITE_STATE_LOST })
 	require.Equal(t, "site01", f.getAnsweringSite(t))
+}
+
+func TestSlowlyRepeatedClientStreamReachesEveryCore(t *testing.T) {
+	f := newFixture(t)
+	client := pb.NewPublishingClient(f.NewProfile(principal.Principal{Site: "site02", Role: principal.RoleAgent, Name: "agent"}).Core)
+	receiveReply := func() error {
+		time.Sleep(1100 * time.Millisecond) // The penalty of the previous core has expired.
+		stream, err := client.PublishChanges(t.Context())
+		if err == nil {
+			_, err = stream.Recv()
+		}
+		return err
+	}
+	for _, site := range []string{"site02", "site03"} {
+		f.cores[site].failure.Store(uint32(errcode.Unavailable))
+		require.ErrorContains(t, receiveReply(), "failure at "+site)
+	}
+	require.NoError(t, receiveReply())
+	require.ErrorContains(t, receiveReply(), "failure at site02", "after a reply, the own core is preferred again")
 }
 
 func TestRefusalIsNotRetried(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -20,6 +21,9 @@ func (c *Connection) NewStream(ctx context.Context, description *grpc.StreamDesc
 		return nil, err
 	}
 	s := &stream{ctx: ctx, description: description, method: method, options: options, state: failover{connection: c}}
+	if failed, hasFailed := c.failedEndpoints.LoadAndDelete(method); hasFailed {
+		s.state.tried = slices.Clone(failed.([]*endpoint))
+	}
 	if err := s.openStream(); err != nil {
 		return nil, err
 	}
@@ -35,7 +39,8 @@ type stream struct {
 	state       failover
 	attempt     *attempt
 	// request is the single request, kept until the first reply. It is nil for a client stream.
-	request proto.Message
+	request  proto.Message
+	hasReply bool
 }
 
 func (s *stream) openStream() error {
@@ -71,12 +76,16 @@ func (s *stream) RecvMsg(message any) error {
 			s.attempt.endCall()
 		}
 		if err == nil || errors.Is(err, io.EOF) {
-			if s.request != nil {
-				s.request = nil
+			if !s.hasReply {
+				s.request, s.hasReply = nil, true
 			}
 			return err
 		}
-		if shouldRetry, err := s.state.recordFailure(s.ctx, s.attempt, err); !shouldRetry || s.request == nil {
+		shouldRetry, err := s.state.recordFailure(s.ctx, s.attempt, err)
+		if shouldRetry && s.description.ClientStreams && !s.hasReply {
+			s.state.connection.failedEndpoints.Store(s.method, s.state.tried)
+		}
+		if !shouldRetry || s.request == nil {
 			return err
 		}
 		if err := s.openStream(); err != nil {
