@@ -33,10 +33,12 @@ names a Go test. The scripts of open bugs are in `test/knownissues`, and leave i
 | [stores-and-repair](bugs/stores-and-repair) | Disks, fragments, room and repair |
 | [upgrades](bugs/upgrades) | Mixed releases |
 
+[leads](leads) has the suspected bugs of each area, and what became of them.
 [Cases without a fix](open-cases-of-version-4.md) and [remaining work](remaining-work.md) have one list each.
 
 ## Decisions
 
+- [Twelve pairs of statements contradicted each other](decisions/contradictions-of-the-manual.md)
 - [A console that acts](decisions/console-that-acts.md)
 - [A listing's end proves an absence only after a whole scan](decisions/pending-scans.md)
 - [A mirror owns what it wrote](decisions/fetch-mirror.md)
