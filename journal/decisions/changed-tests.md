@@ -34,7 +34,6 @@ changes of `741b1d0c`, `463cb3f5` and `e9e6c974`, without running them. It agree
 
 | Change | Verdict |
 |---|---|
-| `TestRepublishDoesNotShowAReplacedArchivedVersion`, `TestOnlyUnprotectArchivedEndsTheHold` | They assert the same listing for a plain reader instead of the owner, who [now sees the replaced version](../bugs/archive/overwritten_original_removes_archived_file.md). Not yet read by another |
 | `TestLostStripe` in virtual time | The same steps, timeout and assertions. `TestLostCopyIsReportedWhetherOrNotStoresAnswer` covers the race that it had shown |
 | `TestDivergedReplicas` | Each call keeps its limit of 2 minutes. Only the accidental limit on the sum of all waits is gone, which no promise states |
 | The whole-system model | Stricter for unstable copies, for a transfer's guests, and for a file that is named after its directory |
@@ -74,6 +73,30 @@ Another model read these changes, which it had not written.
 | The claims of a project's protect, the targets of a restore, the mirror's state | The same assertions through new helpers or types, and new cases |
 | The unordered methods | Two read, and `AdmitDownload` changes only a queue in memory |
 
+## After 572c61b2
+
+Another model read these changes, which it had not written.
+
+| Change | Verdict |
+|---|---|
+| `TestRepublishDoesNotShowAReplacedArchivedVersion`, `TestOnlyUnprotectArchivedEndsTheHold` | **Weaker, and restored.** They assert the former listing for a plain reader, since the owner [now sees the replaced version](../bugs/archive/overwritten_original_removes_archived_file.md). Nothing checked the owner's listing after the exclusion or the `unpublish`. Both now do |
+| The model's detached protect | **Weaker, and restored.** Without a job ID it checked nothing, so exit code 0 passed |
+| `TestRecentFilesAreDistrustedAfterARemountOfFUSEBeneathTheRoot` | **Weaker, and restored.** It had dropped the case of ext4 |
+| `TestGroupOnTwoFailedDisksFetchesOneFragment` | Weaker alone: every site is paused, so the group cannot leave. `TestGroupOnTwoFailedDisksStaysInItsStore` requires that without a pause. The bytes and times are the same. The group of a paused site [now moves whole](../bugs/stores-and-repair/paused_site_blocks_repair_at_other_legal_site.md) |
+| The model waits for seven voters after a restore, not five | A stricter assertion, but no later step runs while the last two voters join |
+| `TestPausedSiteTakesOnlyRepairsWithoutMargin` | As strict: exactly the documented `repair_paused` instead of no warning, and still no task |
+| `TestHeartbeatReachesTheLogOnlyWithAChange` | As strict for version 5, which logs a large fall of free space. Two small falls must not be logged. No test has the former result under version 4 |
+| `TestAuditSurvivesRestartAndNamesUnreachableSites` | As strict. It repeats only a fetch that has failed over to another core, and a failed command or a missing record ends it at once. A new test has the failover |
+| The model's protect of a suspended project may exit 0 if that is empty | Right: it has nothing to save or change. It must still fail with any item |
+| The model's job of a project uses `--detach` instead of `--every` | Stricter: the former command was always a usage error |
+| The model's [other checks](whole-system-model.md#checks-that-could-not-fail), and the campaign's check of trailers | Stricter. Seeds 1 to 3 remain, beside three more |
+| `TestBackupOfEachReleaseIsRestoredWithUnconfirmedDisks` | As strict. It waits for a current status, not for the asserted counts |
+| `testProjectProtectKeepsLatestVersion` | As strict. The originals are renamed instead of deleted, and both fetches name a durable source |
+| Six expected failures that now assert the right result | Stricter. Of a reverted store they assert only the claims and the reconciliation; its margin meanwhile is a known issue |
+| Tests that need mounts, FUSE or leases | Stricter: in CI they fail instead of skipping |
+| Four planted patches, new arguments and helpers, `log-v5` | The same bugs and assertions. No fixture of versions 1 to 4 has changed |
+| 27 scripts deleted from `test/knownissues` | Each commit changes the code and adds a Go test. The reader did not run them again. Two more were replaced by scripts of their remaining cases |
+
 ## Accepted results that were questioned
 
 | Test | Verdict |
@@ -83,5 +106,3 @@ Another model read these changes, which it had not written.
 | Margin on returning disks (`34e9336b`) | It is compared with the files on the disks. The interleaving is not forced |
 | The rate is sampled for 6 s (`e501995f`) | The bounds are the same, but a dip of 2 s weighs a third as much |
 | An agent of 6960906 may fail a protect (`bbe73406`) | Only that release, and only with that message |
-| `TestAuditSurvivesRestartAndNamesUnreachableSites` | It assumed that no client fails over from a slow core. It now repeats the fetch until the records name the expected sites, and every attempt must have both. The later assertions are the same. Not yet read by another |
-| The model's protect of a suspended project | It may exit 0 if the project is empty, which seed 6 reaches. Not yet read by another |

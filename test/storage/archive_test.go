@@ -88,6 +88,7 @@ func TestOnlyUnprotectArchivedEndsTheHold(t *testing.T) {
 		f.runAsOwner("publish", f.root, "--name", "lab", "--exclude", "deep/")
 		f.runAsOwner("grant", "lab", sim.GetUser(readerSite))
 		require.Equal(t, "runs/2025/a.raw\n", string(f.RunAsUser(t, readerSite, "ls", "-r", "lab:runs").Stdout), "c.raw has been replaced")
+		require.Equal(t, []string{"runs/2025/a.raw", "runs/2026/c.raw"}, f.listPaths("ls", "-r", "lab:runs"), "the exclusion also applies to the owner")
 		f.runAsOwner("fetch", "lab:runs/2026/c.raw", f.root, "--snapshot", "0")
 		f.runAsOwner("publish", f.root, "--name", "lab")
 		f.removeOriginals("runs")

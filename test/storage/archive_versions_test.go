@@ -40,6 +40,8 @@ func TestRepublishDoesNotShowAReplacedArchivedVersion(t *testing.T) {
 		f.publishRoot()
 		f.runAsOwner("grant", "lab", sim.GetUser(readerSite))
 		require.Equal(t, "runs/2025/a.raw\nruns/2025/deep/b.raw\n", string(f.RunAsUser(t, readerSite, "ls", "-r", "lab:runs").Stdout))
+		require.Equal(t, []string{"runs/2025/a.raw", "runs/2025/deep/b.raw", "runs/2026/c.raw"}, f.listPaths("ls", "-r", "lab:runs"))
+		require.Regexp(t, ` DR .* runs/2026/c.raw`, string(f.runAsOwner("ls", "-l", "lab:runs/2026").Stdout), "the owner sees it as replaced")
 	})
 }
 

@@ -75,7 +75,8 @@ func (w *world) detachProtect(o *operation) *operation {
 			State string
 		}
 		if checkProtect(); job.ID == 0 {
-			return // The job was refused.
+			w.requireThat(o.result.ExitCode != 0, "the detached protect has succeeded without a job ID")
+			return
 		}
 		jobs := queryLines[listedJob](w, o.profile, "job", "list")
 		w.requireThat(slices.Contains(jobs, listedJob{job.ID, "succeeded"}) == (o.result.ExitCode == 0),

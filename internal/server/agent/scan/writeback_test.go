@@ -81,13 +81,13 @@ func TestFileThatNoRebootWouldHashAgainIsWrittenBack(t *testing.T) {
 }
 
 func TestRecentFilesAreDistrustedAfterARemountOfFUSEBeneathTheRoot(t *testing.T) {
-	f := newFixture(t, "volume/table")
-	require.NoError(t, f.cache.AddMountPoint("volume"))
-	require.NoError(t, f.cache.SetMountSession("volume", statcache.MountSession{ID: "ended", LastScanTime: time.Now()}))
-	root, err := dataset.OpenRoot([]string{"/"}, f.root)
-	require.NoError(t, err)
-	defer root.Close()
 	isDistrusted := func(fileSystemType int64) bool {
+		f := newFixture(t, "volume/table")
+		require.NoError(t, f.cache.AddMountPoint("volume"))
+		require.NoError(t, f.cache.SetMountSession("volume", statcache.MountSession{ID: "ended", LastScanTime: time.Now()}))
+		root, err := dataset.OpenRoot([]string{"/"}, f.root)
+		require.NoError(t, err)
+		defer root.Close()
 		before, err := f.cache.GetRecord("volume/table")
 		require.NoError(t, err)
 		require.NoError(t, f.cache.SetMount("volume", dataset.Mount{Identity: fmt.Sprintf("%x", fileSystemType)}))
@@ -99,6 +99,7 @@ func TestRecentFilesAreDistrustedAfterARemountOfFUSEBeneathTheRoot(t *testing.T)
 	}
 	require.False(t, isDistrusted(unix.NFS_SUPER_MAGIC))
 	require.True(t, isDistrusted(unix.FUSE_SUPER_MAGIC))
+	require.True(t, isDistrusted(unix.EXT4_SUPER_MAGIC))
 }
 
 // An expected failure: see journal/bugs/scanning/remounted_fuse_leaves_stale_hash.md.
