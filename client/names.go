@@ -195,6 +195,9 @@ func (c *Client) checkAuditPath(ctx context.Context, target Target) error {
 		if errcode.Get(err) != errcode.NotFound {
 			return err
 		}
+		if projects, err := c.ListServingProjects(ctx, target, ServingOptions{}); err != nil && !errcode.IsRefusal(err) || len(projects) > 0 {
+			return err
+		}
 	} else if slices.ContainsFunc(info.Collections, func(other *pb.Collection) bool { return other.Name == collection }) {
 		return nil
 	}

@@ -50,6 +50,13 @@ func FindLiteralText(pattern string) string {
 	if start := strings.IndexAny(pattern, groupCharacters); start >= 0 {
 		pattern = pattern[:start] + "*" + pattern[strings.LastIndexAny(pattern, groupCharacters)+1:]
 	}
+	// NFC replaces some single characters, such as U+FA10, by others that it then leaves alone.
+	pattern = strings.Map(func(character rune) rune {
+		if !norm.NFC.IsNormalString(string(character)) {
+			return '*'
+		}
+		return character
+	}, pattern)
 	// A slash beside ** may match nothing.
 	texts := strings.FieldsFunc(norm.NFC.String(pattern), func(character rune) bool {
 		hasOtherSpelling := unicode.IsMark(character) || !norm.NFD.IsNormalString(string(character))

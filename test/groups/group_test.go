@@ -141,6 +141,16 @@ func TestOtherAdministratorsListTheNamesOfAnExpelledSite(t *testing.T) {
 	})
 }
 
+func TestAuditAcceptsADeletedPathThatAProjectServes(t *testing.T) {
+	runLab(t, virtual.Run, func(l *lab) {
+		l.runCommand(owner, 0, "project add study data:")
+		require.NoError(l.t, os.Remove(filepath.Join(l.root, "b")))
+		l.runCommand(owner, 0, "publish "+l.root+" --name data")
+		l.runCommand(owner, 0, "audit data:b")
+		l.runCommand(owner, exitDenied, "audit data:c")
+	})
+}
+
 func TestNewCommandsWaitForVersion4(t *testing.T) {
 	runLab(t, virtual.RunAtVersion3, func(l *lab) {
 		lines := []string{

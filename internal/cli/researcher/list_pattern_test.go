@@ -52,5 +52,6 @@ func TestEveryMatchHasTheLiteralTextOfItsPattern(t *testing.T) {
 		}
 	}
 	require.Greater(t, matchCount, 1000)
+	require.Equal(t, ".csv", client.FindLiteralText("\u5927\ufa10.csv"), "NFC replaces U+FA10, which the name keeps")
 	require.Equal(t, ".bam", client.FindLiteralText("r?n[0-9]*.bam"))
 }

@@ -13,3 +13,6 @@ its first component. Activity marks every absent path, omits a source's read tha
 **Cost.** `audit` also refuses a deleted file without a copy that nobody has read in the period.
 
 **Test.** `TestActivityRefusesAPartialPathAndMergesADownload`.
+
+**Regression.** A tester (a model) found that the refusal also hit a deleted, unsaved file that a project still serves. Such a path is now accepted
+(`TestAuditAcceptsADeletedPathThatAProjectServes`).

@@ -12,3 +12,6 @@ Jump tries each character's cases in at most 64 listings.
 **Cost.** The core's prefilter gets only characters with one spelling, so a search for Hangul or only accented letters transfers the whole listing.
 
 **Test.** `TestFindAndJumpMatchNamesAsTheyAreTyped`.
+
+**Regression.** A tester (a model) found that the first fix missed an exact name with U+FA10: NFC replaced that character before the prefilter's text was chosen.
+Such characters now end the text. `TestEveryMatchHasTheLiteralTextOfItsPattern` has the case. A pattern with the replacement still misses the name that has U+FA10.

@@ -11,3 +11,6 @@
 **Cost.** That page waits for the count, and asks for another try after 8 s.
 
 **Test.** `TestSelectionIsBoundToTotalsThatItsListingLacked`.
+
+**Regression.** The count also bound a selection that came from no listing, so it refused a file that was written, but not yet indexed, before that page. The script of
+`repeated_add_form_overrides_later_addition` showed it. Only a form with the field `shown`, which every listing sends, is now counted.

@@ -77,10 +77,11 @@ func (s selection) findShownDigests() (map[client.Target]uint64, error) {
 	return digests, nil
 }
 
-// addMissingDigests counts the targets that the field "shown" lacks, and adds them to it and to s.LateTotals.
+// addMissingDigests counts the targets that the field "shown" lacks, and adds them to it and to s.LateTotals. A form
+// without that field comes from no listing, so only its review time applies.
 func (s *selection) addMissingDigests(ctx context.Context, e *exchange) error {
 	digests, err := s.findShownDigests()
-	if err != nil || s.SnapshotID != 0 || !e.hasVersion4() {
+	if err != nil || s.SnapshotID != 0 || !e.hasVersion4() || !e.request.PostForm.Has("shown") {
 		return err
 	}
 	records, _ := base64.RawURLEncoding.DecodeString(s.ShownDigests) // findShownDigests has checked it.

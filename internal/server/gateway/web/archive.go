@@ -25,7 +25,7 @@ import (
 const archiveBufferSize = 256 << 10
 
 // ErrUnreadableEntries is the cause when SendArchive refuses a directory that it could send only in part.
-var ErrUnreadableEntries = errors.New("withdrawn, or without an original or a copy")
+var ErrUnreadableEntries = errors.New("withdrawn, or without an original or a copy, or replaced since they were archived")
 
 // ArchiveOptions configure SendArchive.
 type ArchiveOptions struct {
