@@ -130,6 +130,17 @@ func (q *Query) requireWholeIndex(core *view.Core, resolved *view.Resolution) er
 	return nil
 }
 
+// isIndexObsoleteForAgent reports whether an agent would list the entries of an earlier incarnation, which remain after an
+// interrupted registration. Its first batch deletes them, so it must not take their files for indexed.
+func (q *Query) isIndexObsoleteForAgent(core *view.Core, resolved *view.Resolution) (bool, error) {
+	collection := resolved.Collection
+	if collection == nil || !resolved.IsForAgent || q.SelectsSnapshot() || q.IncludeVersions {
+		return false, nil
+	}
+	incarnation, err := index.GetIncarnation(core.GetShardReader(collection), collection)
+	return incarnation < collection.Incarnation, err
+}
+
 // hasPendingScan returns pb.NameInfo.awaits_scan.
 func hasPendingScan(ctx context.Context, r *view.Request, collection *pb.Collection, consistency *pb.Consistency) (bool, error) {
 	if err := r.ApplyConsistency(ctx, consistency, raftgroup.GetIndexID(collection.Shard)); err != nil {
@@ -152,6 +163,9 @@ func readCheckedPage(r *view.Request, resolved *view.Resolution, query *Query) (
 	}
 	if err := query.requireWholeIndex(r.Core, resolved); err != nil {
 		return nil, err
+	}
+	if isObsolete, err := query.isIndexObsoleteForAgent(r.Core, resolved); isObsolete || err != nil {
+		return &Page{}, err
 	}
 	if isFirstPage && resolved.Project == nil && query.isForMirror() {
 		if err := query.loadUnconfirmedPaths(r.Core, resolved.Collection); err != nil {
