@@ -15,3 +15,6 @@ continues beyond 4,096 files until it meets an original, and covers the root too
 **Not covered.** A restore that keeps no mtime or rounds it up, and one beside a visible original. The rule of three copies applies only to local file systems.
 
 **Test.** `TestPartialRestoreOfAnotherToolDeletesNothing`, `TestDeletionBesideAHiddenFileAndOneCopyNeedsNoConfirmation`.
+
+**Regression.** The first fix took any earlier mtime in the same second for a truncated one. Two directories with files of equal size that were renamed over each other
+then counted as a restore, which failed `testUndoneRename`. The mtime must now equal the recorded one at a usual resolution.

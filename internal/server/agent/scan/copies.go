@@ -75,10 +75,14 @@ func (p *probedFile) isOriginal(isNewMount bool) bool {
 	return !isNewMount && p.stat.Inode == p.Inode && (p.CtimeNanos == 0 || !p.birthTime.After(time.Unix(0, p.CtimeNanos)))
 }
 
+// mtimeResolutions are those of archives and file systems.
+var mtimeResolutions = []time.Duration{time.Nanosecond, 100 * time.Nanosecond, time.Microsecond, time.Millisecond, time.Second}
+
 // seemsCopied is seemsUnchanged, except that the mtime may have lost precision, as in a tar archive.
 func (p *probedFile) seemsCopied() bool {
-	return p.err == nil && p.stat.Size == p.Size && p.stat.MtimeNanos <= p.MtimeNanos &&
-		time.Unix(0, p.stat.MtimeNanos).Unix() == time.Unix(0, p.MtimeNanos).Unix()
+	return p.err == nil && p.stat.Size == p.Size && slices.ContainsFunc(mtimeResolutions, func(resolution time.Duration) bool {
+		return time.Unix(0, p.MtimeNanos).Truncate(resolution).UnixNano() == p.stat.MtimeNanos
+	})
 }
 
 // markIfCopied calls markAsCopy if, among the first recorded files beneath path, a device has copies and no original, or if
