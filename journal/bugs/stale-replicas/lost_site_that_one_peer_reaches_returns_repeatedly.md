@@ -8,3 +8,6 @@
 asking core waits only 2 s and a cut link takes 5 s to fail.
 
 **Cost.** One more round trip for a return. **Test.** `TestLostSiteThatOneVoterReachesStaysLost`.
+
+**A second cause.** That test failed once at a load average of 500. By reading, the voters on the cut links can report the caller's deadline before its own timer fires,
+and then counted as abstaining. The check now compares the deadline with the clock (`TestReturnCheckExpiresBeforeItsTimerFires`). The failure itself was not reproduced.

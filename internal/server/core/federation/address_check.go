@@ -53,7 +53,15 @@ func (s *service) checkReturn(ctx context.Context, registry *pb.SiteRegistry, si
 	if failure := s.findAddressFailure(ctx, voters, check); failure != "" {
 		return errcode.New(errcode.Unavailable, "site %s stays lost, because %s", site.Name, failure)
 	}
-	return context.Cause(ctx) // Voters that are still trying have not abstained.
+	return getExpiryError(ctx) // Voters that are still trying have not abstained.
+}
+
+// getExpiryError is context.Cause, but does not wait for the timer of ctx: a peer can report the same deadline before that fires.
+func getExpiryError(ctx context.Context) error {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && !time.Now().Before(deadline) {
+		return context.DeadlineExceeded
+	}
+	return context.Cause(ctx)
 }
 
 // findAddressFailure returns "" if at least half of the other sites that take part reach the address. If none takes part,
