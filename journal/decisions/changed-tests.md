@@ -106,3 +106,10 @@ Another model read these changes, which it had not written.
 | Margin on returning disks (`34e9336b`) | It is compared with the files on the disks. The interleaving is not forced |
 | The rate is sampled for 6 s (`e501995f`) | The bounds are the same, but a dip of 2 s weighs a third as much |
 | An agent of 6960906 may fail a protect (`bbe73406`) | Only that release, and only with that message |
+
+## Two tests whose preconditions the fixes ended
+
+| Test | Change |
+|---|---|
+| `TestDisksWithNoSpaceRefuseWritesAndLoseNothing` | Admission now sees other files on a disk, so a heartbeat could refuse the write before it met ENOSPC. The stores are paused until the stripe is reserved. The assertions are the same |
+| `TestRepairTraffic` | A store adopted a group that it had rebuilt, which adds no repaired bytes, so the run never counted as complete. After the loss of sites it is now complete once no stripe is degraded; `fsck` and the reads still follow |

@@ -1,11 +1,13 @@
 package fragments
 
 import (
+	"context"
 	"fmt"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/dev/sim"
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
@@ -61,9 +63,28 @@ func TestDisksWithNoSpaceRefuseWritesAndLoseNothing(t *testing.T) {
 	f.startReads("saved", "small", saved["small"])
 	f.RunAsUser(t, origin, "publish", f.WriteFiles(t, "refused", refused), "--name", "refused")
 
-	// An eighth is free, so the core admits the write, and its fragments of 2 MiB fail with ENOSPC.
+	// An eighth is free, so fragments of 2 MiB fail with ENOSPC. The core admits the write before a store can report that.
+	signalStores := func(signal func(context.Context, string) error) {
+		for _, site := range []string{"site01", "site02", "site03", "site04", "site05"} {
+			require.NoError(t, signal(t.Context(), site+"-store"))
+		}
+	}
+	signalStores(f.PauseTarget)
 	simtest.SetFreeBytes(t, diskPaths, smallDiskSize/8)
-	result, err := f.RunCommand(t.Context(), f.GetUserProfile(origin), "protect", "refused:")
+	var result sim.CommandResult
+	var protect errgroup.Group
+	protect.Go(func() (err error) {
+		result, err = f.RunCommand(t.Context(), f.GetUserProfile(origin), "protect", "refused:")
+		return err
+	})
+	simtest.WaitUntil(t, func() error {
+		if stripes := f.listStripes(); len(stripes) < 2 {
+			return fmt.Errorf("the stripes are %v, expected a reserved one too", stripes)
+		}
+		return nil
+	})
+	signalStores(f.ResumeTarget)
+	err := protect.Wait()
 	// The code is 6 if a store reported its disks as full before it removed the partial fragments.
 	require.Contains(t, []int{4, 6}, result.ExitCode, err)
 	require.Contains(t, string(result.Stderr), syscall.ENOSPC.Error())

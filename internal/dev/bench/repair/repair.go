@@ -372,7 +372,9 @@ func (j *Job) newCompletionCheck(ctx context.Context, lostBytes uint64) func(tim
 		} else if time.Since(lastProgress) > stallTimeout {
 			return false, fmt.Errorf("repair has stalled for %s with %d degraded and %d unreadable stripes", stallTimeout, current.Stripes.Degraded, current.Stripes.Unreadable)
 		}
-		return repairedBytes >= lostBytes && current.Stripes.Degraded+current.Stripes.Unreadable == 0, nil
+		// The declaration degrades all stripes of a lost site at once. A store may adopt a group that it has rebuilt, which adds no repaired bytes.
+		isLossKnown := repairedBytes >= lostBytes || len(j.lostSites) > 0 && repairedBytes > 0
+		return isLossKnown && current.Stripes.Degraded+current.Stripes.Unreadable == 0, nil
 	}
 }
 
