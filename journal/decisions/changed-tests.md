@@ -112,4 +112,4 @@ Another model read these changes, which it had not written.
 | Test | Change |
 |---|---|
 | `TestDisksWithNoSpaceRefuseWritesAndLoseNothing` | Admission now sees other files on a disk, so a heartbeat could refuse the write before it met ENOSPC. The stores are paused until the stripe is reserved. The assertions are the same |
-| `TestRepairTraffic` | A store adopted a group that it had rebuilt, which adds no repaired bytes, so the run never counted as complete. After the loss of sites it is now complete once no stripe is degraded; `fsck` and the reads still follow |
+| `TestRepairTraffic` | A store adopted a group that it had rebuilt, which adds no repaired bytes, so the run never counted as complete. After the loss of sites it is now complete once no stripe is degraded. A second reader found that alone weaker, so the manifests must then name no lost site. The counter's shortfall is not bounded |

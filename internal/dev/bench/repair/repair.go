@@ -123,6 +123,12 @@ func (j *Job) Run(ctx context.Context) (Result, error) {
 		return result, err
 	}
 	result.computeTotals(j.Options, j.bytesPerSecond, len(j.remainingSites), baseline, repair)
+	var remaining Result
+	if err := j.countLoss(ctx, nil, &remaining); err != nil {
+		return result, err
+	} else if remaining.LostBytes > 0 {
+		return result, fmt.Errorf("the manifests still have %d bytes at lost sites, expected 0", remaining.LostBytes)
+	}
 	return result, j.verifyData(ctx)
 }
 

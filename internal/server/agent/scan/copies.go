@@ -76,12 +76,13 @@ func (p *probedFile) isOriginal(isNewMount bool) bool {
 }
 
 // mtimeResolutions are those of archives and file systems.
-var mtimeResolutions = []time.Duration{time.Nanosecond, 100 * time.Nanosecond, time.Microsecond, time.Millisecond, time.Second}
+var mtimeResolutions = []time.Duration{time.Nanosecond, time.Millisecond, 10 * time.Millisecond, time.Second}
 
 // seemsCopied is seemsUnchanged, except that the mtime may have lost precision, as in a tar archive.
 func (p *probedFile) seemsCopied() bool {
 	return p.err == nil && p.stat.Size == p.Size && slices.ContainsFunc(mtimeResolutions, func(resolution time.Duration) bool {
-		return time.Unix(0, p.MtimeNanos).Truncate(resolution).UnixNano() == p.stat.MtimeNanos
+		// A number of seconds in floating point, as in Python's tarfile, is exact to about 240 ns.
+		return time.Unix(0, p.MtimeNanos).Truncate(resolution).Sub(time.Unix(0, p.stat.MtimeNanos)).Abs() < time.Microsecond
 	})
 }
 
