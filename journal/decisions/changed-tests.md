@@ -107,9 +107,10 @@ Another model read these changes, which it had not written.
 | The rate is sampled for 6 s (`e501995f`) | The bounds are the same, but a dip of 2 s weighs a third as much |
 | An agent of 6960906 may fail a protect (`bbe73406`) | Only that release, and only with that message |
 
-## Two tests whose preconditions the fixes ended
+## Tests whose preconditions did not hold
 
 | Test | Change |
 |---|---|
 | `TestDisksWithNoSpaceRefuseWritesAndLoseNothing` | Admission now sees other files on a disk, so a heartbeat could refuse the write before it met ENOSPC. The stores are paused until the stripe is reserved. The assertions are the same |
 | `TestRepairTraffic` | A store adopted a group that it had rebuilt, which adds no repaired bytes, so the run never counted as complete. After the loss of sites it is now complete once no stripe is degraded. A second reader found that alone weaker, so the manifests must then name no lost site. The counter's shortfall is not bounded |
+| `TestLearnerBehindACutLinkGetsAVote` | It lost the majority once. By reading, it destroyed two more sites while a group still had a sixth voter: `status` lists those of all groups. It now also waits until each group has five. The margin in `status` ignores the outgoing voters of a change; that is not examined |

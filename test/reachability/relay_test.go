@@ -1,6 +1,7 @@
 package reachability_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -31,6 +32,23 @@ func TestLearnerBehindACutLinkGetsAVote(t *testing.T) {
 		f.waitForStatus(site+" without a vote", func(s status) bool { return !slices.Contains(s.Voters, site) })
 	}
 	f.waitForStatus("five voters", func(s status) bool { return len(s.Voters) == 5 && slices.Contains(s.Voters, learner) })
+	// status lists the sites that vote in every group, so one group may still have a sixth voter, or a joint configuration.
+	simtest.WaitUntil(t, func() error {
+		var replica struct {
+			Groups []struct {
+				Group  string
+				Voters []string
+				Voting bool
+			}
+		}
+		err := f.RunJSON(t.Context(), f.GetAdminProfile(learner), &replica, "core", "status")
+		for _, group := range replica.Groups {
+			if len(group.Voters) != 5 || !group.Voting {
+				return fmt.Errorf("expected five voters and no change in progress, actual %+v", group)
+			}
+		}
+		return err
+	})
 	for _, site := range others[3:5] {
 		require.NoError(t, f.DestroyTarget(t.Context(), site))
 	}
