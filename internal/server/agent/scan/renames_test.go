@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
@@ -94,18 +95,20 @@ func TestDirectoryThatIsRenamedAndRenamedBackKeepsItsFiles(t *testing.T) {
 }
 
 func TestLargeFileThatIsRenamedWhileItIsHashedIsNotUnstable(t *testing.T) {
-	f := newRenameFixture(t)
-	f.writeFile("incoming/large", 1, maxSmallFileSize+1)
-	job := newCommandJob(func() {})
-	job.ByteLimiter = rate.NewLimiter(2*maxSmallFileSize, 1<<20)
-	stop := timing.RepeatInBackground(time.Millisecond, func() {
-		if job.ByteLimiter.Tokens() < 0 {
-			_ = os.Rename(f.getPath("incoming/large"), f.getPath("done/large"))
-		}
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newRenameFixture(t)
+		f.writeFile("incoming/large", 1, maxSmallFileSize+1)
+		job := newCommandJob(func() {})
+		job.ByteLimiter = rate.NewLimiter(2*maxSmallFileSize, 1<<20)
+		stop := timing.RepeatInBackground(time.Millisecond, func() {
+			if job.ByteLimiter.Tokens() < 0 {
+				_ = os.Rename(f.getPath("incoming/large"), f.getPath("done/large"))
+			}
+		})
+		defer stop()
+		f.requireExactScan(job)
+		require.Contains(t, f.index, "done/large")
 	})
-	defer stop()
-	f.requireExactScan(job)
-	require.Contains(t, f.index, "done/large")
 }
 
 func TestScanEndsWhileFilesKeepAppearing(t *testing.T) {
@@ -125,26 +128,29 @@ func TestScanEndsWhileFilesKeepAppearing(t *testing.T) {
 
 func TestRoundReportsARewrittenFileOnlyIfItPrecedesTheScan(t *testing.T) {
 	for _, precedesScan := range []bool{false, true} {
-		f, source := newRenameFixture(t), t.TempDir()+"/table"
-		startWriter := sync.OnceFunc(func() {
-			file, err := os.Create(source)
-			require.NoError(t, err)
-			require.NoError(t, file.Truncate(8*maxSmallFileSize))
-			t.Cleanup(func() { _ = file.Close() })
-			t.Cleanup(timing.RepeatInBackground(time.Millisecond, func() { _, _ = file.WriteAt([]byte{1}, 0) }))
+		runInVirtualTime(t, func(t *testing.T) {
+			f, source := newRenameFixture(t), t.TempDir()+"/table"
+			startWriter := sync.OnceFunc(func() {
+				waitForKernelTime(time.Now())
+				file, err := os.Create(source)
+				require.NoError(t, err)
+				require.NoError(t, file.Truncate(8*maxSmallFileSize))
+				t.Cleanup(func() { _ = file.Close() })
+				t.Cleanup(writePeriodically(fineTick, func() { _, _ = file.WriteAt([]byte{1}, 0) }))
+			})
+			if precedesScan {
+				startWriter()
+				time.Sleep(time.Until(getKernelTime(unix.CLOCK_REALTIME)) + 2*fineTick)
+			}
+			job := newCommandJob(sync.OnceFunc(func() {
+				startWriter()
+				assert.NoError(t, os.Rename(source, f.getPath("done/table")))
+			}))
+			job.ByteLimiter = rate.NewLimiter(8*maxSmallFileSize, 1<<20)
+			require.NoError(t, f.runScan(job))
+			require.NotContains(t, f.index, "done/table")
+			require.Equal(t, precedesScan, len(f.unstable) == 1)
 		})
-		if precedesScan {
-			startWriter()
-			time.Sleep(2 * fineTick)
-		}
-		job := newCommandJob(sync.OnceFunc(func() {
-			startWriter()
-			assert.NoError(t, os.Rename(source, f.getPath("done/table")))
-		}))
-		job.ByteLimiter = rate.NewLimiter(8*maxSmallFileSize, 1<<20)
-		require.NoError(t, f.runScan(job))
-		require.NotContains(t, f.index, "done/table")
-		require.Equal(t, precedesScan, len(f.unstable) == 1)
 	}
 }
 
