@@ -195,9 +195,13 @@ func (s *Store) Write(name string, data []byte) error {
 
 // WriteMirrored is Write, but also fails if the store has several directories and only one works.
 func (s *Store) WriteMirrored(name string, data []byte) error {
-	return s.replaceFile(name, record{data: data}, s.getMirrorCount())
+	s.mutex.Lock()
+	mirrorCount := s.getMirrorCount()
+	s.mutex.Unlock()
+	return s.replaceFile(name, record{data: data}, mirrorCount)
 }
 
+// getMirrorCount requires s.mutex.
 func (s *Store) getMirrorCount() int { return min(2, s.primaryCount+len(s.spares)) }
 
 // Remove erases the content of name. The directories record the removal, so that the file does not

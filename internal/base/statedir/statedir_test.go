@@ -1,11 +1,13 @@
 package statedir
 
 import (
+	"context"
 	"encoding/binary"
 	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -149,4 +151,23 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	require.ErrorIs(t, err, errNewerVersion)
 	require.ErrorIs(t, store.Write("key", nil), errNewerVersion)
 	require.Error(t, store.Write("../key", nil))
+}
+
+// The race detector fails this test if WriteMirrored reads the spares without the mutex.
+func TestSparesChangeDuringAMirroredWrite(t *testing.T) {
+	store, _ := newMirror(t)
+	spares := []string{filepath.Join(t.TempDir(), "core")}
+	var setter sync.WaitGroup
+	ctx, cancel := context.WithCancel(t.Context())
+	defer setter.Wait()
+	defer cancel()
+	setter.Go(func() {
+		for ctx.Err() == nil {
+			store.SetSpares(spares)
+		}
+	})
+	for range 10 {
+		require.NoError(t, store.WriteMirrored("key", []byte("value")))
+	}
+	requireContent(t, store, "value")
 }

@@ -92,7 +92,7 @@ func checkRecovery(events []history.Event) []Violation {
 func checkCrashes(events []history.Event) []Violation {
 	var violations []Violation
 	for event := range selectEvents(events, history.Crash) {
-		violations = append(violations, newEventViolation(event, "process %s crashed", event.Name))
+		violations = append(violations, newEventViolation(event, "process %s crashed: %q", event.Name, event.Error))
 	}
 	return violations
 }

@@ -1,6 +1,7 @@
 package statcache
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
@@ -114,6 +116,22 @@ func TestOpenRefusesALockedOrNewerDatabase(t *testing.T) {
 	require.ErrorContains(t, err, "format version 2")
 }
 
+func writeAndFlush(cache *Cache) error {
+	database, err := cache.Acquire()
+	if err != nil {
+		return err
+	}
+	defer database.Release()
+	if err := database.GetCollection(1).MarkReconciled(0); err != nil {
+		return err
+	}
+	select {
+	case <-database.StartFlush():
+	case <-database.failed:
+	}
+	return database.GetFailure()
+}
+
 // Each run fills the disk at a later operation of two starts that write and flush.
 func TestFullDiskAtAnyOperationFailsOnlyTheDatabase(t *testing.T) {
 	for failingOperation, hasFailed := int64(1), true; hasFailed; failingOperation++ {
@@ -126,35 +144,46 @@ func TestFullDiskAtAnyOperationFailsOnlyTheDatabase(t *testing.T) {
 			}
 			return nil
 		}))
-		writeRecord := func(cache *Cache) error {
-			database, err := cache.Acquire()
-			if err != nil {
-				return err
-			}
-			defer database.Release()
-			if err := database.GetCollection(1).MarkReconciled(0); err != nil {
-				return err
-			}
-			select {
-			case <-database.StartFlush():
-			case <-database.failed:
-			}
-			return database.GetFailure()
-		}
 		for start := range 2 {
 			cache, err := openCache(fileSystem, directories, logger)
 			require.NoError(t, err)
-			if err := writeRecord(cache); err != nil {
+			if err := writeAndFlush(cache); err != nil {
 				require.Equal(t, errcode.Unavailable, errcode.Get(err), "operation %d: %v", failingOperation, err)
 			}
 			if start == 1 {
 				isFreed.Store(true)
-				_ = writeRecord(cache) // It may report a failure in the background from before.
-				require.NoError(t, writeRecord(cache), "operation %d", failingOperation)
+				_ = writeAndFlush(cache) // It may report a failure in the background from before.
+				require.NoError(t, writeAndFlush(cache), "operation %d", failingOperation)
 			}
 			cache.Close()
 		}
 		hasFailed = operationCount.Load() >= failingOperation
+	}
+}
+
+// Each run erases the first disk at a later operation of a start that writes and flushes.
+func TestDiskErasedAtAnyOperationFailsOnlyTheDatabase(t *testing.T) {
+	for _, hasDatabase := range []bool{false, true} {
+		for erasingOperation, isErased := int64(1), true; isErased; erasingOperation++ {
+			var operationCount atomic.Int64
+			directories, erasedDirectory := []string{t.TempDir(), t.TempDir()}, filepath.Join(t.TempDir(), "erased")
+			if hasDatabase {
+				useCache(t, directories, func(cache *Cache, _ *Database) { require.NoError(t, writeAndFlush(cache)) })
+			}
+			fileSystem := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error {
+				if operationCount.Add(1) == erasingOperation {
+					assert.NoError(t, errors.Join(os.Rename(directories[0], erasedDirectory), os.Mkdir(directories[0], 0o700)))
+				}
+				return nil
+			}))
+			cache, err := openCache(fileSystem, directories, logger)
+			require.NoError(t, err)
+			_ = writeAndFlush(cache)
+			isErased = operationCount.Add(erasingOperation) >= 2*erasingOperation // No later operation erases the disk.
+			_ = writeAndFlush(cache)                                              // It may be the first to notice the erasure.
+			require.NoError(t, writeAndFlush(cache), "operation %d", erasingOperation)
+			cache.Close()
+		}
 	}
 }
 

@@ -12,8 +12,9 @@ import (
 const retryDelay = 20 * time.Millisecond
 
 // manifestFS keeps from Pebble the errors that it treats as fatal: those of its manifest, its marker
-// files and the syncs of its directory. They fail the Database instead. The manifest on disk stays a
-// prefix of what Pebble wrote, so the next start opens an earlier state or discards the directory.
+// files, the empty write-ahead log that each start creates, and the syncs of its directory. They fail the
+// Database instead. The manifest on disk stays a prefix of what Pebble wrote, so the next start opens an
+// earlier state or discards the directory.
 type manifestFS struct {
 	vfs.FS
 	recordError func(error) error
@@ -28,13 +29,13 @@ func (f *manifestFS) runOperation(operation func() error) {
 	}
 }
 
-func (f *manifestFS) isManifestFile(path string) bool {
+func (f *manifestFS) hasFatalErrors(path string) bool {
 	name := f.PathBase(path)
-	return strings.HasPrefix(name, "MANIFEST") || strings.HasPrefix(name, "marker.")
+	return strings.HasPrefix(name, "MANIFEST") || strings.HasPrefix(name, "marker.") || strings.HasSuffix(name, ".log")
 }
 
 func (f *manifestFS) Create(path string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
-	if !f.isManifestFile(path) {
+	if !f.hasFatalErrors(path) {
 		if f.getFailure() != nil && strings.HasSuffix(path, ".sst") {
 			time.Sleep(retryDelay)
 		}
@@ -59,7 +60,7 @@ func (f *manifestFS) OpenDir(path string) (vfs.File, error) {
 }
 
 func (f *manifestFS) Remove(path string) error {
-	if !f.isManifestFile(path) {
+	if !f.hasFatalErrors(path) {
 		return f.FS.Remove(path)
 	}
 	f.runOperation(func() error { return f.FS.Remove(path) })
