@@ -145,6 +145,9 @@ type ListOptions struct {
 	// RequiresScannedIndex is for a caller that deletes what the listing lacks. The call then fails with KindUnavailable
 	// until the collection's first scan, or the first after a restore, has ended.
 	RequiresScannedIndex bool
+	// OmitsFilelessDirectories omits the directories with HasEntries that have no regular file beneath them. It is ignored
+	// with Versions or a snapshot, and by a core of 359f116d.
+	OmitsFilelessDirectories bool
 	// At and SnapshotID select a snapshot, as for Fetch.
 	At         time.Time
 	SnapshotID uint64
@@ -195,7 +198,7 @@ func (c *Client) listInKeyOrder(ctx context.Context, target Target, options List
 				Recursive: options.Recursive, IncludeVersions: options.Versions, StartAfter: startAfter,
 				AtNs: toNanos(options.At), SnapshotId: toSnapshotID(options.SnapshotID), RequiredRegion: options.requiredRegion,
 				IncludeLinkTargets: options.includesLinkTargets, Prefilter: options.Prefilter.toMessage(), SkipFileCount: skipFileCount,
-				RequiresScannedIndex: options.RequiresScannedIndex,
+				RequiresScannedIndex: options.RequiresScannedIndex, OmitsFilelessDirectories: options.OmitsFilelessDirectories,
 			})
 		}
 		visit := func(page *pb.ListPage) error {

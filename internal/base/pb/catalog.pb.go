@@ -1114,8 +1114,11 @@ type ListRequest struct {
 	SkipFileCount uint64 `protobuf:"varint,82,opt,name=skip_file_count,json=skipFileCount,proto3" json:"skip_file_count,omitempty"`
 	// The reader may delete what the listing lacks, so the call fails while a collection's index has a PendingScan.
 	RequiresScannedIndex bool `protobuf:"varint,520,opt,name=requires_scanned_index,json=requiresScannedIndex,proto3" json:"requires_scanned_index,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Omits the directories without a regular file beneath them. For a listing of current versions that is not recursive.
+	// A page may then have no entry. 359f116d ignores it.
+	OmitsFilelessDirectories bool `protobuf:"varint,521,opt,name=omits_fileless_directories,json=omitsFilelessDirectories,proto3" json:"omits_fileless_directories,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
@@ -1270,6 +1273,13 @@ func (x *ListRequest) GetSkipFileCount() uint64 {
 func (x *ListRequest) GetRequiresScannedIndex() bool {
 	if x != nil {
 		return x.RequiresScannedIndex
+	}
+	return false
+}
+
+func (x *ListRequest) GetOmitsFilelessDirectories() bool {
+	if x != nil {
+		return x.OmitsFilelessDirectories
 	}
 	return false
 }
@@ -2783,7 +2793,7 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12!\n" +
 	"\faccess_index\x18\x03 \x01(\x04R\vaccessIndex\x12%\n" +
-	"\x0edeletion_index\x18\x04 \x01(\x04R\rdeletionIndex\"\xb2\x06\n" +
+	"\x0edeletion_index\x18\x04 \x01(\x04R\rdeletionIndex\"\xf1\x06\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12:\n" +
@@ -2804,7 +2814,8 @@ const file_fedstore_v1_catalog_proto_rawDesc = "" +
 	"\tprefilter\x18P \x01(\v2\x1a.fedstore.v1.ListPrefilterR\tprefilter\x125\n" +
 	"\x14baseline_snapshot_id\x18Q \x01(\x04H\x01R\x12baselineSnapshotId\x88\x01\x01\x12&\n" +
 	"\x0fskip_file_count\x18R \x01(\x04R\rskipFileCount\x125\n" +
-	"\x16requires_scanned_index\x18\x88\x04 \x01(\bR\x14requiresScannedIndexB\x0e\n" +
+	"\x16requires_scanned_index\x18\x88\x04 \x01(\bR\x14requiresScannedIndex\x12=\n" +
+	"\x1aomits_fileless_directories\x18\x89\x04 \x01(\bR\x18omitsFilelessDirectoriesB\x0e\n" +
 	"\f_snapshot_idB\x17\n" +
 	"\x15_baseline_snapshot_id\"\xb8\x01\n" +
 	"\rListPrefilter\x12\x1b\n" +

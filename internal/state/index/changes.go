@@ -153,6 +153,9 @@ func advanceIncarnation(tx kv.Writer, entry kv.LogEntry, state *pb.IndexPublishe
 	if err := requireScan(tx, entry, collectionID, pb.PendingScan_PENDING_SCAN_EMPTIED); err != nil {
 		return err
 	}
+	if err := recordClearedFiles(tx, entry, collectionID); err != nil {
+		return err
+	}
 	entryPrefix := makeKey(prefixEntry, collectionID)
 	return tx.DeleteRange(entryPrefix, kv.GetPrefixEnd(entryPrefix))
 }

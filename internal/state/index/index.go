@@ -29,6 +29,8 @@ const (
 	prefixLinkMark      = 'L' // collection ID -> the varint of GetLinkMark, or empty
 	prefixMoveCount     = 'm' // collection ID -> varint
 	prefixVersionTime   = 'v' // collection ID, path -> the records of storeVersionTimes
+	prefixDeletedFile   = 'x' // collection ID, generation, digest of the path -> start of the hash, version time
+	prefixDeletionCount = 'X' // collection ID -> the deletionCount and maxSeconds of a deletionLog
 	prefixPublisher     = 'p' // publisher ID -> IndexPublisherState
 	prefixPruneMark     = 'q' // project ID, collection ID -> IndexPruneMark
 	prefixPruned        = 'Q' // project ID -> varint, the highest IndexPruning.project_version since the last restore

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 // S3 clients take a file of equal size and time, in whole seconds, for unchanged. So the version time of a path never
 // goes back, and each other content has a later second. It is the mtime, unless that would break this rule.
 // The value of a path has one record for each such exception, the newest first: its hash, and that second (8 bytes).
-// An archived file stays listed without its entry, so it gets a record when that is deleted.
+// An archived file stays listed without its entry, so it gets a record when that is deleted. Other deleted files are in the deletionLog.
 
 const (
 	versionTimeSize = hashSize + 8
@@ -42,6 +43,13 @@ func storeVersionTimes(tx kv.Writer, entry kv.LogEntry, changes *pb.IndexChanges
 	if entry.Version < version.V5 {
 		return nil
 	}
+	deletions, err := loadDeletionLog(tx, changes.CollectionId)
+	if err == nil {
+		err = deletions.loadRecords(changes.PackedChanges)
+	}
+	if err != nil {
+		return err
+	}
 	entryPrefix := makeKey(prefixEntry, changes.CollectionId)
 	entries, err := tx.NewIterator(bytes.Clone(entryPrefix), kv.GetPrefixEnd(entryPrefix))
 	if err != nil {
@@ -52,19 +60,27 @@ func storeVersionTimes(tx kv.Writer, entry kv.LogEntry, changes *pb.IndexChanges
 		return errors.Join(err, entries.Close())
 	}
 	var keys, values [][]byte // The cursors must not depend on whether they see the batch's own writes.
+	var deletedFiles []deletedFile
 	var changeIndex uint32
 	err = ScanChanges(changes.PackedChanges, entryPrefix, func(key, value []byte) error {
 		_, isArchived := slices.BinarySearch(changes.ArchivedChangeIndexes, changeIndex)
-		if changeIndex++; !isArchived && !hasType(value, pb.EntryType_ENTRY_TYPE_FILE) {
-			return nil
-		}
+		changeIndex++
 		var previous []byte
 		if entries.SeekExact(key) {
 			previous = entries.Value()
 		}
-		path := key[len(entryPrefix):]
+		path, minSeconds := key[len(entryPrefix):], int64(math.MinInt64)
 		records := times.findRecords(path)
-		if record := newVersionTimeRecord(records, previous, value); record != nil {
+		switch wasFile, isFile := hasType(previous, pb.EntryType_ENTRY_TYPE_FILE), hasType(value, pb.EntryType_ENTRY_TYPE_FILE); {
+		case !isFile && !isArchived:
+			if wasFile {
+				deletedFiles = append(deletedFiles, newDeletedFile(path, records, previous))
+			}
+			return entries.GetError()
+		case isFile && !wasFile:
+			minSeconds = deletions.findMinSeconds(path, value)
+		}
+		if record := newVersionTimeRecord(records, previous, value, minSeconds); record != nil {
 			keys = append(keys, append(makeKey(prefixVersionTime, changes.CollectionId), path...))
 			values = append(values, append(record, records[:min(len(records), (maxVersionTimeCount-1)*versionTimeSize)]...))
 		}
@@ -74,11 +90,15 @@ func storeVersionTimes(tx kv.Writer, entry kv.LogEntry, changes *pb.IndexChanges
 	for i := 0; i < len(keys) && err == nil; i++ {
 		err = tx.Set(keys[i], values[i])
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return deletions.appendFiles(deletedFiles)
 }
 
 // newVersionTimeRecord returns the record that the change of an entry from previous to value adds to records, or nil.
-func newVersionTimeRecord(records, previous, value []byte) []byte {
+// The version time of a file is at least minSeconds.
+func newVersionTimeRecord(records, previous, value []byte, minSeconds int64) []byte {
 	var last []byte // The record of the path's last file.
 	if len(records) >= versionTimeSize {
 		last = records[:versionTimeSize]
@@ -87,18 +107,19 @@ func newVersionTimeRecord(records, previous, value []byte) []byte {
 		hash := previous[hashOffset:mtimeOffset]
 		last = binary.BigEndian.AppendUint64(bytes.Clone(hash), uint64(findVersionSeconds(records, hash, getMtimeSeconds(previous))))
 	}
-	if last == nil {
-		return nil
-	}
 	if !hasType(value, pb.EntryType_ENTRY_TYPE_FILE) {
 		if bytes.HasPrefix(records, last) {
 			return nil
 		}
 		return last
 	}
-	hash, minSeconds := value[hashOffset:mtimeOffset], int64(binary.BigEndian.Uint64(last[hashSize:]))
-	if !bytes.Equal(last[:hashSize], hash) {
-		minSeconds++
+	hash := value[hashOffset:mtimeOffset]
+	if last != nil {
+		lastSeconds := int64(binary.BigEndian.Uint64(last[hashSize:]))
+		if !bytes.Equal(last[:hashSize], hash) {
+			lastSeconds++
+		}
+		minSeconds = max(minSeconds, lastSeconds)
 	}
 	if findVersionSeconds(records, hash, getMtimeSeconds(value)) >= minSeconds {
 		return nil

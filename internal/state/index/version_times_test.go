@@ -74,6 +74,97 @@ func TestReplacementOfADeletedArchivedFileHasALaterSecond(t *testing.T) {
 }
 
 func TestReplacementOfADeletedFileHasALaterSecond(t *testing.T) {
-	require.Equal(t, []int64{0, 0, 0, 0, 0}, listReplacementDelays(t, nil), "the expected failure is absent; update the known issues")
-	t.Skip("expected failure: the deletion of a file without an archive leaves no record")
+	require.Equal(t, []int64{0, 0, 1, 1, 2}, listReplacementDelays(t, nil))
+}
+
+// versionTimeFixture is a shard with one collection.
+type versionTimeFixture struct {
+	t                     *testing.T
+	state                 kv.Writer
+	sequence, incarnation uint64
+}
+
+func newVersionTimeFixture(t *testing.T) *versionTimeFixture {
+	f := &versionTimeFixture{t: t, state: kv.NewMemory()}
+	_, err := beginEpoch(f.state, testPublisherID)
+	require.NoError(t, err)
+	return f
+}
+
+func (f *versionTimeFixture) applyBatch(batch *pb.ChangeBatch) {
+	packed, err := PackChanges(batch)
+	require.NoError(f.t, err)
+	f.sequence++
+	require.NoError(f.t, applyChanges(f.state, kv.LogEntry{Index: f.sequence, Version: version.V5}, &pb.IndexChanges{
+		PublisherId: testPublisherID, Epoch: 1, Sequence: f.sequence, CollectionId: 1, Incarnation: f.incarnation, PackedChanges: packed,
+	}))
+}
+
+// publishFile returns the delay of file's version time.
+func (f *versionTimeFixture) publishFile(file *pb.FileVersion) int64 {
+	f.applyBatch(&pb.ChangeBatch{Files: []*pb.FileVersion{file}})
+	cursor, err := NewVersionTimeCursor(f.state, 1)
+	require.NoError(f.t, err)
+	delaySeconds, err := cursor.FindDelay(file.Path, file)
+	require.NoError(f.t, err)
+	require.NoError(f.t, cursor.Close())
+	return delaySeconds
+}
+
+func TestVersionTimesOutliveDeletionsLinksAndUnpublications(t *testing.T) {
+	f, random := newVersionTimeFixture(t), rand.New(rand.NewPCG(1, 0))
+	previousHashes, previousSeconds := map[string]string{}, map[string]int64{}
+	for step := range int64(2000) {
+		path := fmt.Sprint(random.IntN(3))
+		file := newFile(path, fmt.Sprint(random.IntN(3)))
+		switch random.IntN(6) {
+		case 0:
+			f.applyBatch(&pb.ChangeBatch{DeletedPaths: [][]byte{file.Path}})
+		case 1:
+			file.Type = pb.EntryType_ENTRY_TYPE_SYMLINK
+			f.applyBatch(&pb.ChangeBatch{Files: []*pb.FileVersion{file}})
+		case 2:
+			f.incarnation++
+			f.applyBatch(&pb.ChangeBatch{})
+		default:
+			mtimeSeconds := step/4 + random.Int64N(8)
+			file.MtimeNs = mtimeSeconds * int64(time.Second)
+			expected := max(mtimeSeconds, previousSeconds[path])
+			if hash, isKnown := previousHashes[path]; isKnown && hash != string(file.Hash) {
+				expected = max(mtimeSeconds, previousSeconds[path]+1)
+			}
+			require.Equal(t, expected, mtimeSeconds+f.publishFile(file), "step %d", step)
+			previousHashes[path], previousSeconds[path] = string(file.Hash), expected
+		}
+	}
+}
+
+func TestReplacementAfterManyDeletionsHasALaterSecond(t *testing.T) {
+	f, pathCount := newVersionTimeFixture(t), 0
+	deleteGeneration := func() {
+		for range deletionGenerationSize / MaxBatchChangeCount {
+			additions, deletions := &pb.ChangeBatch{}, &pb.ChangeBatch{}
+			for range MaxBatchChangeCount {
+				file := newFile(fmt.Sprintf("%06d", pathCount), "old")
+				additions.Files, deletions.DeletedPaths = append(additions.Files, file), append(deletions.DeletedPaths, file.Path)
+				pathCount++
+			}
+			f.applyBatch(additions)
+			f.applyBatch(deletions)
+		}
+	}
+	deleteGeneration()
+	deleteGeneration()
+	require.EqualValues(t, 1, f.publishFile(newFile("000000", "new")))
+	deleteGeneration()
+	require.EqualValues(t, 1, f.publishFile(newFile("065536", "new")))
+	recordCount := 0
+	require.NoError(t, kv.ScanPrefix(f.state, makeKey(prefixDeletedFile), func(_, _ []byte) error {
+		recordCount++
+		return nil
+	}))
+	require.Equal(t, 2*deletionGenerationSize, recordCount)
+
+	require.Zero(t, f.publishFile(newFile("000001", "new")), "the expected failure is absent; update the known issues")
+	t.Skip("expected failure: a shard keeps only the latest deletions of a collection")
 }

@@ -21,8 +21,22 @@ the `touch` that restored the mtime. So a path's time now never goes back.
 **Archived files.** An independent test found the same for a file that replaces an archived one without an original, which never leaves the listing. The deletion of an archived
 file's entry now leaves a record, of 40 bytes and its path, and a path without an entry continues from its newest record.
 
-**Open.** If a file without an archive is deleted, or its collection is unpublished, before it returns with other content and the same size and mtime, the index no longer has what it replaces.
-The same record for every deletion would fix that, but could never be freed, since a client's download has no age limit: a scratch directory would grow every replica without a bound.
-One time for each collection would delay the time of every renamed file. Neither was built.
+**Deleted and unpublished files.** The index no longer had what a returning file replaces. The same record for every deletion could never be freed, since a client's download has no
+age limit, and one time for each collection would delay every renamed file. So a shard keeps the latest 65,536 to 131,072 deletions of each collection, in two generations (`index.deletionLog`).
+An unpublication records the first 65,536 entries. The records have digests instead of names, because they outlive an exclusion. A file that is newer than all of them needs no lookup.
 
-**Tests.** `TestEachContentOfAPathHasALaterSecond`, `TestReplacementOfADeletedArchivedFileHasALaterSecond`, `TestRepeatedSyncsLeaveTheCurrentContent`.
+That costs at most 5.4 MB of keys and values for each collection, and CPU time at each replica. For one replica and a million files, in three alternating runs on a loaded machine:
+
+| Step | CPU time before | After |
+|---|---|---|
+| First publication | 3.7 to 4.1 s | 3.9 to 4.0 s |
+| Deletion | 2.4 to 2.9 s | 7.2 to 8.1 s |
+| Return with the old mtimes | 4.8 to 5.1 s | 9.7 to 10.1 s |
+| Unpublication | 0.01 s | 0.13 to 0.23 s |
+| Publication after that | 3.7 to 4.2 s | 6.9 to 10.1 s |
+
+**Open.** A file that returns after more deletions than that, or that followed the first 65,536 entries of an unpublished collection. Bounded state cannot tell it from a new file.
+
+**Tests.** `TestEachContentOfAPathHasALaterSecond`, `TestReplacementOfADeletedArchivedFileHasALaterSecond`, `TestRepeatedSyncsLeaveTheCurrentContent`,
+`TestVersionTimesOutliveDeletionsLinksAndUnpublications`, and `TestReplacementOfADeletedFileHasALaterSecond`, which asserted the wrong times before the fix.
+`TestReplacementAfterManyDeletionsHasALaterSecond` ends with the expected failure.

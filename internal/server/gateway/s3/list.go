@@ -201,7 +201,7 @@ func parseToken(token string) (lastItem string, version client.ProjectVersion, e
 }
 
 // readPage lists the directory that contains the prefix, from the first path that can match. With the
-// delimiter "/" it lists one level, so the cost does not depend on the size of the subdirectories.
+// delimiter "/" it lists one level, and reads each subdirectory only up to its first regular file.
 func (c *call) readPage(query listQuery) (page listPage, _ error) {
 	ctx := c.request.Context()
 	directory := client.Target{Name: c.target.Name, Tag: c.target.Tag, Path: query.prefix[:max(strings.LastIndexByte(query.prefix, '/'), 0)]}
@@ -211,7 +211,8 @@ func (c *call) readPage(query listQuery) (page listPage, _ error) {
 	start = strings.TrimRight(start[:min(len(start), names.MaxPathSize)], "/")
 	options := client.ListOptions{
 		Recursive: query.delimiter != "/", StartAfter: start, KeyOrder: true, Linearizable: true, Version: &page.version,
-		RequiresScannedIndex: true, // A client may be `aws s3 sync --delete`.
+		RequiresScannedIndex:     true, // A client may be `aws s3 sync --delete`.
+		OmitsFilelessDirectories: true,
 	}
 	page.lastItem, page.version = query.after, query.version
 	for entry, err := range c.user.List(ctx, directory, options) {

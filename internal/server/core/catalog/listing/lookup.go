@@ -182,6 +182,7 @@ func listEntries(ctx context.Context, r *view.Request, message *pb.ListRequest, 
 	listQuery.IncludeParents = message.IncludeParentDirectories && message.Recursive
 	listQuery.Version, listQuery.AtNanos, listQuery.SnapshotID = message.Version, message.AtNs, message.SnapshotId
 	listQuery.requiresScannedIndex = message.RequiresScannedIndex
+	listQuery.omitsFilelessDirectories = message.OmitsFilelessDirectories && !message.IncludeVersions && !listQuery.SelectsSnapshot()
 	if message.Recursive {
 		listQuery.prefilter, listQuery.baselineID = newPrefilter(message.Prefilter), message.BaselineSnapshotId
 		listQuery.skipFileCount = message.SkipFileCount

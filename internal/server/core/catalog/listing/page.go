@@ -59,8 +59,8 @@ type Query struct {
 	baselineID *uint64
 	// skipFileCount is what remains of pb.ListRequest.skip_file_count.
 	skipFileCount uint64
-	// requiresScannedIndex is that of pb.ListRequest.
-	requiresScannedIndex bool
+	// requiresScannedIndex and omitsFilelessDirectories are those of pb.ListRequest.
+	requiresScannedIndex, omitsFilelessDirectories bool
 	// isForReader is set if the entries go to the caller, and not into a project.
 	isForReader bool
 	// MaxPathCount is maxPagePathCount if it is 0.
@@ -167,6 +167,18 @@ func (p *Page) appendRun(resolved *view.Resolution, collection *pb.Collection, j
 	for path := range names.WalkSubtree(cursor, resolved.ToCollectionPath(query.Path), start) {
 		if !query.Recursive {
 			if directory := findChildDirectory(query.Path, resolved.ToNamePath(collection, path)); directory != nil {
+				if query.omitsFilelessDirectories {
+					file, err := join.getVersionCursor().GetFile()
+					if err != nil {
+						return false, err
+					}
+					if file.Type != pb.EntryType_ENTRY_TYPE_FILE {
+						if p.omitPath(func() []byte { return bytes.Clone(resolved.ToNamePath(collection, path)) }) {
+							break
+						}
+						continue
+					}
+				}
 				entry, err := join.describeDirectory(resolved, directory[:len(directory)-1])
 				if err != nil {
 					return false, err

@@ -62,3 +62,21 @@ func TestPrefilterOmitsPathsAcrossPages(t *testing.T) {
 		catalogtest.RequireCode(t, errcode.Invalid, err)
 	})
 }
+
+func TestFilelessDirectoriesAreOmittedAcrossPages(t *testing.T) {
+	f := catalogtest.NewFixture(t)
+	id := f.RegisterCollection("data")
+	files := []*pb.FileVersion{catalogtest.NewFile(id, "a/z", 1), catalogtest.NewFile(id, "c", 2)}
+	for i := range maxOmittedPathCount + 10 {
+		link := catalogtest.NewFile(id, fmt.Sprintf("a/%06d", i), 3)
+		if i < 3 {
+			link.Path = fmt.Appendf(nil, "%s/link", []string{"0", "b", "d"}[i])
+		}
+		link.Type = pb.EntryType_ENTRY_TYPE_SYMLINK
+		files = append(files, link)
+	}
+	for batch := range slices.Chunk(files, 2000) {
+		f.PublishFiles(batch...)
+	}
+	f.RequireListing(catalogtest.Alice, &pb.ListRequest{Name: "data", OmitsFilelessDirectories: true}, "a/", "c=2")
+}
