@@ -2,7 +2,10 @@ package restore_test
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,9 +16,20 @@ import (
 	"github.com/fedstore/fedstore/test/virtual"
 )
 
+// undoneRestore has the steps of a test. afterBackup, which may be nil, changes only the surviving history.
+type undoneRestore struct {
+	// isolatedSite, if set, is cut off with the site of owner. Its core is stopped, and never follows the restore.
+	isolatedSite                     string
+	afterBackup, makeChanges, verify func(*federation)
+}
+
 // runUndoneRestore shares the collection "survey" and the project "study" with the users of site02 and site03. The site of
 // owner then restores alone, and returns to the history of the others after makeChanges.
 func runUndoneRestore(t *testing.T, makeChanges, verify func(*federation)) {
+	undoneRestore{makeChanges: makeChanges, verify: verify}.runTest(t)
+}
+
+func (u undoneRestore) runTest(t *testing.T) {
 	t.Parallel()
 	virtual.Run(t, sim.NewTopology(5), func(t *testing.T, simulated *simtest.Federation) {
 		f := &federation{Federation: simulated, t: t}
@@ -31,21 +45,28 @@ func runUndoneRestore(t *testing.T, makeChanges, verify func(*federation)) {
 			require.NoError(t, err)
 		}
 		backup := f.takeBackup()
-		require.NoError(t, f.ReplacePartitions([]string{owner}))
+		if u.afterBackup != nil {
+			u.afterBackup(f)
+		}
+		isolatedSites := strings.Fields(owner + " " + u.isolatedSite)
+		require.NoError(t, f.ReplacePartitions(isolatedSites))
+		f.killCores(isolatedSites[1:]...)
 		f.resetCore(owner)
 		f.RunAsAdmin(t, owner, "core", "restore", backup, "--config", f.getConfigPath(owner, "core"),
-			"--without-site", "site02,site03,site04,site05", "--allow-data-loss")
+			"--without-site", "site02,site03,site04,site05", "--allow-data-loss", "--source-only="+strconv.FormatBool(u.afterBackup != nil))
 		f.startCores(owner)
-		f.waitForCommand(f.GetAdminProfile(owner), "restore", "confirm", "--config", f.getConfigPath(owner, "gateway"))
+		for _, site := range isolatedSites {
+			f.waitForCommand(f.GetAdminProfile(site), "restore", "confirm", "--config", f.getConfigPath(site, "gateway"))
+		}
 		f.waitForCommand(f.GetUserProfile(owner), "restore", "confirm", "--keep-sharing")
-		makeChanges(f)
+		u.makeChanges(f)
 
 		f.killCores(owner)
-		f.resetStoppedCores(owner)
+		f.resetStoppedCores(isolatedSites...)
 		require.NoError(t, f.HealPartitions())
-		f.startCores(owner)
+		f.startCores(isolatedSites...)
 		f.waitForCommand(f.GetUserProfile(owner), "project", "create", "returned")
-		verify(f)
+		u.verify(f)
 	})
 }
 
@@ -81,6 +102,79 @@ func TestUndoneRestoreKeepsItsRevocations(t *testing.T) {
 		f.waitForCommand(f.GetUserProfile("site02"), "cat", "survey:file")
 		require.Zero(f.t, runAs("disabled"))
 	})
+}
+
+func (f *federation) addUser(site, name string) (profile string) {
+	profile, err := f.AddUser(f.t.Context(), site, name)
+	require.NoError(f.t, err)
+	return profile
+}
+
+func TestUndoneRestoreKeepsTheProfileOfAUserWhoWasAddedAgain(t *testing.T) {
+	profiles := map[string]string{"carol": "", "erin": ""}
+	undoneRestore{afterBackup: func(f *federation) {
+		for name := range profiles {
+			profile := f.addUser(owner, name)
+			profiles[name] = profile + "-surviving"
+			require.NoError(f.t, os.Rename(profile, profiles[name]))
+		}
+	}, makeChanges: func(f *federation) {
+		f.addUser(owner, "carol")
+		f.addUser(owner, "erin")
+		f.RunAsAdmin(f.t, owner, "user", "revoke-credentials", "erin")
+	}, verify: func(f *federation) {
+		time.Sleep(30 * time.Second)
+		f.RequireExit(f.t, 0, profiles["carol"], "project", "create", "of-carol")
+		f.RequireExit(f.t, 3, profiles["erin"], "project", "create", "of-erin")
+	}}.runTest(t)
+}
+
+func TestUndoneRestoreKeepsTheRevocationsOfNewManagersAndOtherSites(t *testing.T) {
+	const isolatedSite = "site02"
+	undoneRestore{isolatedSite: isolatedSite, afterBackup: func(f *federation) {
+		f.RunAsAdmin(f.t, owner, "guest", "allow")
+		f.RunAsUser(f.t, owner, "project", "tag", "study", "v1", "--allow-unprotected")
+		f.RunAsUser(f.t, owner, "guest", "create", "study", "--tag", "v1", "--expires", "9d")
+		f.RunAsUser(f.t, "site04", "project", "create", "other")
+		f.RunAsUser(f.t, "site04", "grant", "other", sim.GetUser("site03"))
+	}, makeChanges: func(f *federation) {
+		f.RunAsAdmin(f.t, owner, "guest", "forbid")
+		manager := f.addUser(owner, "dave")
+		f.RunAsUser(f.t, owner, "grant", "study", "dave@"+owner, "--role", "manager")
+		f.RequireExit(f.t, 0, manager, "revoke", "study", sim.GetUser("site03"))
+		f.RunAsAdmin(f.t, isolatedSite, "user", "revoke-credentials", "researcher")
+		// In the surviving history, this name belongs to another owner.
+		f.RunAsUser(f.t, owner, "project", "create", "other")
+		f.RunAsUser(f.t, owner, "grant", "other", sim.GetUser("site03"))
+		f.RunAsUser(f.t, owner, "revoke", "other", sim.GetUser("site03"))
+	}, verify: func(f *federation) {
+		time.Sleep(30 * time.Second)
+		refusal := f.RequireExit(f.t, 3, f.GetUserProfile(owner), "guest", "create", "study", "--tag", "v1", "--expires", "9d")
+		require.Contains(f.t, string(refusal.Stderr), "forbid guests")
+		f.RequireExit(f.t, 3, f.GetUserProfile("site03"), "stat", "study:survey/file")
+		f.RequireExit(f.t, 3, f.GetUserProfile(isolatedSite), "project", "create", "of-revoked")
+		f.RunAsUser(f.t, "site03", "project", "show", "other")
+	}}.runTest(t)
+}
+
+func TestUndoneRestoreKeepsItsNarrowedGrants(t *testing.T) {
+	undoneRestore{afterBackup: func(f *federation) {
+		f.RunAsUser(f.t, owner, "grant", "study", sim.GetUser("site02"), "--role", "manager")
+		f.RunAsUser(f.t, owner, "grant", "study", sim.GetUser("site04"), "--role", "manager")
+		f.RunAsUser(f.t, owner, "grant", "survey", sim.GetUser("site02"), "--with-snapshots")
+	}, makeChanges: func(f *federation) {
+		f.RunAsUser(f.t, owner, "grant", "study", sim.GetUser("site02"), "--role", "reader")
+		f.RunAsUser(f.t, owner, "grant", "study", sim.GetUser("site03"), "--role", "manager", "--expires", "9d")
+		f.RunAsUser(f.t, owner, "grant", "study", sim.GetUser("site04"), "--role", "manager")
+		f.RunAsUser(f.t, owner, "grant", "study", sim.GetUser("site05"))
+		f.RunAsUser(f.t, owner, "grant", "survey", sim.GetUser("site02"), "--with-snapshots=false")
+		f.RunAsUser(f.t, owner, "grant", "survey", sim.GetUser("site03"), "--expires", "3s")
+	}, verify: func(f *federation) {
+		time.Sleep(30 * time.Second)
+		require.Regexp(f.t, `^researcher@site02 \(reader\)\nresearcher@site03 \(reader, until .*\)\nresearcher@site04 \(manager\)\n$`,
+			string(f.RunAsUser(f.t, owner, "grant", "study", "--list").Stdout))
+		require.Equal(f.t, "researcher@site02 (reader)\n", string(f.RunAsUser(f.t, owner, "grant", "survey", "--list").Stdout))
+	}}.runTest(t)
 }
 
 // An expected failure: see journal/bugs/restore/undone_restore_revives_revoked_access.md.

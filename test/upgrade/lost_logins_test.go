@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/cookiejar"
 	"os"
 	"path/filepath"
 	"strings"
@@ -20,6 +21,44 @@ import (
 	"github.com/fedstore/fedstore/internal/dev/sim/simtest"
 )
 
+func newGatewayClient(t *testing.T, caFile string) *http.Client {
+	certificate, err := os.ReadFile(caFile)
+	require.NoError(t, err)
+	roots := x509.NewCertPool()
+	require.True(t, roots.AppendCertsFromPEM(certificate))
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}}
+}
+
+// openConsole returns a function that requests the home page in a new session of profile, and returns the HTTP status.
+func (f *federation) openConsole(t *testing.T, profile string) (getHomePage func() int) {
+	var link struct {
+		URL    string `json:"url"`
+		CAFile string `json:"ca_file"`
+	}
+	require.NoError(t, f.RunJSON(t.Context(), profile, &link, "console"))
+	client := newGatewayClient(t, link.CAFile)
+	client.Jar, _ = cookiejar.New(nil)
+	getPage := func(address string) (statusCode int) {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, address, nil)
+		require.NoError(t, err)
+		response, err := client.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		return response.StatusCode
+	}
+	getPage(link.URL)
+	homeURL, _, _ := strings.Cut(link.URL, "sign-in")
+	return func() (statusCode int) {
+		simtest.WaitUntil(t, func() error {
+			if statusCode = getPage(homeURL); statusCode >= http.StatusInternalServerError {
+				return fmt.Errorf("the gateway answered with status %d", statusCode)
+			}
+			return nil
+		})
+		return statusCode
+	}
+}
+
 // issueS3Keys returns a function that lists the buckets with new keys of profile, and returns the HTTP status.
 func (f *federation) issueS3Keys(t *testing.T, profile string) (listBuckets func() int) {
 	var keys struct {
@@ -29,11 +68,7 @@ func (f *federation) issueS3Keys(t *testing.T, profile string) (listBuckets func
 		CAFile          string `json:"ca_file"`
 	}
 	require.NoError(t, f.RunJSON(t.Context(), profile, &keys, "s3", "credentials"))
-	certificate, err := os.ReadFile(keys.CAFile)
-	require.NoError(t, err)
-	roots := x509.NewCertPool()
-	require.True(t, roots.AppendCertsFromPEM(certificate))
-	client := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}}
+	client := newGatewayClient(t, keys.CAFile)
 	return func() (statusCode int) {
 		simtest.WaitUntil(t, func() error {
 			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, keys.Endpoint+"/", nil)
@@ -69,6 +104,8 @@ func TestRestoreOfVersion3EndsALaterLoginOfAnExistingUser(t *testing.T) {
 	listWithLaterKeys := f.issueS3Keys(t, laterProfile)
 	f.upgradeStopped(t)
 	require.Equal(t, http.StatusOK, listWithLaterKeys())
+	browseWithLaterSession := f.openConsole(t, laterProfile)
+	require.Equal(t, http.StatusOK, browseWithLaterSession())
 
 	getConfigPath := func(site string) string { return filepath.Join(f.Directory, "sites", site, "config", "core.toml") }
 	for _, site := range f.listSites() {
@@ -89,9 +126,12 @@ func TestRestoreOfVersion3EndsALaterLoginOfAnExistingUser(t *testing.T) {
 	})
 	f.RequireExit(t, 3, laterProfile, "project", "create", "later")
 	require.Equal(t, http.StatusForbidden, listWithLaterKeys())
+	require.Contains(t, []int{http.StatusForbidden, http.StatusUnauthorized}, browseWithLaterSession())
+	require.Equal(t, http.StatusUnauthorized, browseWithLaterSession())
 	simtest.WaitUntil(t, func() error {
 		_, err := f.RunCommand(t.Context(), earlierProfile, "s3", "credentials")
 		return err
 	})
 	require.Equal(t, http.StatusOK, f.issueS3Keys(t, earlierProfile)())
+	require.Equal(t, http.StatusOK, f.openConsole(t, earlierProfile)())
 }

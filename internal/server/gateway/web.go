@@ -73,7 +73,9 @@ func newWebService(runtime *node.Runtime, authority *identity.Authority, provide
 	logServices := access.versions.NewServices(runtime)
 	access.buckets = s3.NewHandler(access.site, access.issuer, clients, access.versions, access.clock)
 	access.guests = guest.NewHandler(pb.NewGuestsClient(runtime.Core), clients)
-	access.console = console.New(console.Options{Clients: clients, FindUser: access.findUser, URL: advertisedURL, Provider: provider})
+	access.console = console.New(console.Options{
+		Clients: clients, FindUser: access.findUser, URL: advertisedURL, Provider: provider, Trust: runtime.Trust,
+	})
 	pb.RegisterWebAccessServer(runtime.Server, access)
 	connections := transport.NewConnectionQueue(&net.TCPAddr{})
 	runtime.Server.SetWeb(&transport.Web{Config: tlsConfig, AddConnection: connections.Add})

@@ -17,6 +17,9 @@ built, since no owner could then confirm without a new token.
 **Cost.** After such a restore, users need new S3 keys. One whose profile was renewed since the backup, and is not exempt, logs in
 again. The rule trusts the gateway's clock.
 
-**Open.** A console session that the later profile opened stays for the rest of its 12 hours.
+**A remainder.** A tester (a model) showed that a console session of the later profile stayed for the rest of its 12 hours: a session keeps
+only its principal. When a gateway first sees such a restore, it now deletes the links and sessions of users whose principal has no history.
+Comparing a session's start with the restore's time was not built, since the gateway accepts the profile until it learns of the restore.
+Those users open the console again. The tester's script holds, and the first test below, which fails without the change, replaces it.
 
 **Test.** `TestRestoreOfVersion3EndsALaterLoginOfAnExistingUser`, `TestRestoreOfVersion3EndsTheProfilesThatWereIssuedAfterItsState`.

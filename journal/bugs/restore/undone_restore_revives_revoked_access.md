@@ -28,4 +28,4 @@ again. Neither are unpublications, narrowed grants, transfers and expulsions. `c
 
 **What a tester (a model) then found.** The fix misses a site's `guest forbid`, a `revoke` by a manager whom only the undone history appointed, and the revocations of a
 site whose own core did not follow the restore. It also takes the creation of a user for a revocation, which ends her valid profile; that is new, and less harmful than
-the revived access. `test/knownissues/access/undone_restore_misses_or_invents_revocations.py` has all four. No fix was tried.
+the revived access. All four are [fixed](undone_restore_misses_or_invents_revocations.md), with the narrowed grants.

@@ -29,18 +29,19 @@ const (
 	consensusTimeout = 10 * time.Second
 )
 
-// List is the content of the state file.
+// List is the content of the state file. It covers all sites, since the state shows whether another core has repeated a change.
 type List struct {
-	// Grants are those of all sites, since the state shows whether another core has repeated one.
-	Grants []sharing.Revocation `json:"grants"`
-	// Credentials are those of the core's own site.
+	Grants      []sharing.Revocation    `json:"grants"`
 	Credentials []membership.Revocation `json:"credentials"`
 }
 
 // ReadList returns what the core of siteName would have to repeat of the access state in reader.
 func ReadList(reader kv.Reader, siteName string) (*List, error) {
 	grants, grantErr := sharing.ListRevocations(reader)
-	credentials, err := membership.ListRevocations(reader, siteName)
+	credentials, err := membership.ListRevocations(reader, siteName, func(site string) (bool, error) {
+		policy, err := sharing.GetSiteGuestPolicy(reader, site)
+		return policy == pb.GuestPolicy_GUEST_POLICY_FORBIDDEN, err
+	})
 	return &List{grants, credentials}, cmp.Or(grantErr, err)
 }
 
@@ -98,7 +99,8 @@ func (r *repeater) repeatPending(ctx context.Context) error {
 		if !raftgroup.IsLaterHistory(r.pending.Grants[0].LogIndex, appliedIndex) {
 			continue
 		}
-		commands, err := r.pending.Grants[0].ListCommands(r.replica.GetReader(raftgroup.Access))
+		readIndex := r.replica.GetAppliedIndex(raftgroup.Access)
+		commands, err := r.pending.Grants[0].ListCommands(r.replica.GetReader(raftgroup.Access), readIndex, time.Now().Add(consensusTimeout))
 		for i := 0; i < len(commands) && err == nil; i++ {
 			err = r.proposeCommand(ctx, &pb.AccessCommand{Command: &pb.AccessCommand_Sharing{Sharing: commands[i]}})
 		}
@@ -107,23 +109,30 @@ func (r *repeater) repeatPending(ctx context.Context) error {
 		}
 	}
 	for ; len(r.pending.Credentials) > 0; r.pending.Credentials = r.pending.Credentials[1:] {
-		if revocation := r.pending.Credentials[0]; raftgroup.IsLaterHistory(revocation.LogIndex, appliedIndex) {
-			if err := r.proposeCommand(ctx, membership.WrapCommand(revocation.NewCommand(r.runtime.Principal.Site))); err != nil {
-				return err
-			}
+		if !raftgroup.IsLaterHistory(r.pending.Credentials[0].LogIndex, appliedIndex) {
+			continue
+		}
+		command, err := r.pending.Credentials[0].FindCommand(r.replica.GetReader(raftgroup.Access))
+		if command != nil {
+			err = r.proposeCommand(ctx, command)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
 // proposeCommand returns nil for a command that the surviving history rejects, as it would have rejected the original.
+// The local replica then includes an accepted command.
 func (r *repeater) proposeCommand(ctx context.Context, command *pb.AccessCommand) error {
 	ctx, cancel := context.WithTimeout(ctx, consensusTimeout)
 	defer cancel()
-	_, err := r.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Access, Message: command})
+	result, err := r.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Access, Message: command})
 	switch {
 	case err == nil:
 		r.runtime.Logger.Info("repeated a revocation of an undone restore", "command", command.String())
+		return r.replica.WaitApplied(ctx, raftgroup.Access, result.Index)
 	case errcode.IsRefusal(err) || errcode.Get(err) == errcode.Invalid:
 		r.runtime.Logger.Warn("a revocation of an undone restore is rejected", "command", command.String(), "error", err)
 		return nil

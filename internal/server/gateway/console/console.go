@@ -14,12 +14,14 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/network/identity"
 	"github.com/fedstore/fedstore/internal/server/gateway/web"
 )
 
@@ -46,6 +48,7 @@ type Options struct {
 	URL string
 	// Provider is nil if the site has none.
 	Provider IdentityProvider
+	Trust    *identity.Trust
 }
 
 // Console is an http.Handler for the paths beneath PathPrefix.
@@ -56,6 +59,9 @@ type Console struct {
 	links, sessions tokenTable
 	history         *history
 	counts          countLimiter
+	// restoreMutex guards restoreIndex, which is the first index of the history whose restore endLostSessions has last applied.
+	restoreMutex sync.Mutex
+	restoreIndex uint64
 	// updates joins the concurrent submissions of one form of updateItems.
 	updates singleflight.Group
 	// lifetime ends with Close.
@@ -183,7 +189,8 @@ func (c *Console) requireSession(serve handler) http.HandlerFunc {
 		if err == nil {
 			defer viewer.Release()
 			// Some pages make no call that a core could refuse.
-			err = cmp.Or(viewer.VerifyGateway(request.Context(), e.showsOnlyStatus()), viewer.VerifyNotRevoked())
+			err = cmp.Or(viewer.VerifyGateway(request.Context(), e.showsOnlyStatus()), viewer.VerifyNotRevoked(),
+				c.verifySessionNotLost(request))
 		}
 		if err == nil {
 			err = serve(request.Context(), e)

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/server/gateway/web"
 )
@@ -42,10 +43,12 @@ type IdentityProvider interface {
 // IssueSignInPath returns a path that signs one browser in as principal, whom the caller has
 // authenticated.
 func (c *Console) IssueSignInPath(principal principal.Principal) (path string, expiry time.Time) {
+	c.endLostSessions()
 	return PathPrefix + "/sign-in?token=" + c.links.addToken(principal, linkLifetime), time.Now().Add(linkLifetime)
 }
 
 func (c *Console) redeemLink(response http.ResponseWriter, request *http.Request) {
+	c.endLostSessions()
 	token := request.URL.Query().Get("token")
 	if _, isValid := c.links.findToken(token); isValid && request.Method == http.MethodHead {
 		return // Link checkers send HEAD, which must leave the link valid.
@@ -116,6 +119,32 @@ func (c *Console) startSession(response http.ResponseWriter, request *http.Reque
 	c.sessions.takeToken(getSessionToken(request)) // The browser could no longer sign out of it.
 	setCookie(response, sessionCookieName, c.sessions.addToken(viewer, sessionLifetime), sessionLifetime)
 	http.Redirect(response, request, cleanReturnPath(returnPath), http.StatusSeeOther)
+}
+
+// endLostSessions deletes, once for each restore of a state before federation version 4, the links and sessions whose
+// logins may have followed that state. Their principals do not tell. It precedes the issue and the redemption of each link.
+func (c *Console) endLostSessions() {
+	c.restoreMutex.Lock()
+	defer c.restoreMutex.Unlock()
+	firstIndex := c.options.Trust.GetRegistry().GetHistory().GetFirstIndex()
+	if firstIndex == c.restoreIndex || !c.options.Trust.HasLostLogins() {
+		return
+	}
+	c.restoreIndex = firstIndex
+	mayLackLoginIndex := func(user principal.Principal) bool {
+		return user.Role == principal.RoleUser && user.History == principal.HistoryID{}
+	}
+	c.links.deleteTokens(mayLackLoginIndex)
+	c.sessions.deleteTokens(mayLackLoginIndex)
+}
+
+// verifySessionNotLost follows the refresh of the registry for request.
+func (c *Console) verifySessionNotLost(request *http.Request) error {
+	c.endLostSessions()
+	if _, isValid := c.sessions.findToken(getSessionToken(request)); !isValid {
+		return errcode.New(errcode.Denied, "the session has ended; sign in again")
+	}
+	return nil
 }
 
 func (c *Console) signOut(response http.ResponseWriter, request *http.Request) {

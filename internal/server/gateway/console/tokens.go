@@ -3,6 +3,7 @@ package console
 import (
 	"crypto/rand"
 	"crypto/sha256"
+	"maps"
 	"strings"
 	"sync"
 	"time"
@@ -68,6 +69,12 @@ func (t *tokenTable) findToken(token string) (principal.Principal, bool) {
 	defer t.mutex.Unlock()
 	entry := t.entries[sha256.Sum256([]byte(token))]
 	return entry.principal, time.Now().Before(entry.expiry)
+}
+
+func (t *tokenTable) deleteTokens(isSelected func(principal.Principal) bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.entries, func(_ [sha256.Size]byte, entry tokenEntry) bool { return isSelected(entry.principal) })
 }
 
 // markFormUsed ends the session of token at its maxUsedFormCount-th form, which invalidates all of its forms.

@@ -38,8 +38,10 @@ func VerifyAccess(reader kv.Reader, subject principal.Principal, address string)
 
 // revokeCredentials also deletes the unused tokens, from which new credentials could be obtained.
 func (t *transaction) revokeCredentials(name string) (_ *pb.SiteRegistry, err error) {
+	role := principal.RoleUser
 	if name == AdminName {
-		t.addRevocation(principal.RoleAdmin, name)
+		role = principal.RoleAdmin
+		t.addRevocation(role, name)
 		tokenPrefix := getMemberKey(userTokenPrefix, t.actorSite, "")
 		err = t.DeleteRange(tokenPrefix, kv.GetPrefixEnd(tokenPrefix))
 		if err == nil && t.entry.Version >= version.V3 {
@@ -47,6 +49,9 @@ func (t *transaction) revokeCredentials(name string) (_ *pb.SiteRegistry, err er
 		}
 	} else {
 		err = t.revokeUser(name)
+	}
+	if err == nil {
+		err = saveLastChange(t, t.entry, t.actorSite, string(role), name)
 	}
 	if err != nil {
 		return nil, err
@@ -95,6 +100,9 @@ func (t *transaction) revokeNode(role principal.Role, name string) (*pb.SiteRegi
 		return nil, err
 	}
 	t.addRevocation(role, name).MinGeneration = math.MaxUint64
+	if err := saveLastChange(t, t.entry, t.actorSite, string(role), name); err != nil {
+		return nil, err
+	}
 	return t.saveRegistry()
 }
 

@@ -99,6 +99,9 @@ func (t *transaction) saveUser(name string, user *pb.User) (*pb.User, error) {
 		if _, err := t.saveRegistry(); err != nil {
 			return nil, err
 		}
+		if err := saveLastChange(t, t.entry, t.actorSite, kindCreation, name); err != nil {
+			return nil, err
+		}
 	}
 	user.Version = t.entry.Index
 	return user, kv.SetMessage(t, getMemberKey(userPrefix, t.actorSite, name), user)
@@ -181,6 +184,9 @@ func (t *transaction) setUserDisabled(request *pb.SetUserDisabledRequest) (*pb.U
 		return nil, errcode.New(errcode.Conflict, "user %s was disabled again after this request was made", user.Address)
 	}
 	if err := t.recordDisabledUser(request.Name, request.Disabled); err != nil {
+		return nil, err
+	}
+	if err := saveLastChange(t, t.entry, t.actorSite, kindDisabling, request.Name); err != nil {
 		return nil, err
 	}
 	if user.Disabled = request.Disabled; user.Disabled {

@@ -12,6 +12,9 @@ import (
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
+// snapshotsRoleSuffix follows the role of a grant with snapshots in pb.AuditRecord.
+const snapshotsRoleSuffix = " with snapshots"
+
 // getGrant returns nil if user has no grant.
 func getGrant(reader kv.Reader, id uint64, user string) (*pb.Grant, error) {
 	grant := &pb.Grant{}
@@ -86,7 +89,7 @@ func (m *mutation) addGrant(grant *pb.Grant) (*pb.SharingResult, error) {
 	}
 	record := &pb.AuditRecord{Action: "grant", TargetUser: grant.User, Role: getGrantedRole(grant).String()}
 	if grant.WithSnapshots {
-		record.Role += " with snapshots"
+		record.Role += snapshotsRoleSuffix
 	}
 	save := m.saveName
 	if previous != nil && isNarrower(grant, previous) {

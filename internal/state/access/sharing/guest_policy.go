@@ -9,6 +9,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/kv"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
 func makeSitePolicyKey(site string) []byte { return append(makeKey(tableGuestPolicy, 0), site...) }
@@ -44,7 +45,10 @@ func (m *mutation) isSitePolicy() bool {
 }
 
 func (m *mutation) setSiteGuestPolicy(policy pb.GuestPolicy) (*pb.SharingResult, error) {
-	return &pb.SharingResult{}, m.storeGuestPolicy(makeSitePolicyKey(m.command.Actor.Site), policy)
+	if err := m.storeGuestPolicy(makeSitePolicyKey(m.command.Actor.Site), policy); err != nil {
+		return nil, err
+	}
+	return &pb.SharingResult{}, membership.RecordGuestPolicyChange(m.tx, m.entry, m.command.Actor.Site)
 }
 
 func (m *mutation) setCollectionGuestPolicy(policy pb.GuestPolicy) (*pb.SharingResult, error) {

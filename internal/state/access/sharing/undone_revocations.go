@@ -5,45 +5,47 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"strings"
+	"time"
 
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 )
 
-// Revocation is a change that has ended access after a restore. It has a name and no ID, because its owner may have
-// repeated the creation of a name that the backup lacked.
+// Revocation is a change that has ended or bounded access after a restore. Name identifies its subject, because the owner
+// may have repeated the creation of a name that the backup lacked.
 type Revocation struct {
 	LogIndex  uint64 `json:"log_index"`
 	TimeNanos int64  `json:"time_ns"`
-	// Action, User, Name and TargetUser are those of pb.AuditRecord.
-	Action     string `json:"action"`
-	User       string `json:"user"`
-	Name       string `json:"name"`
-	TargetUser string `json:"target_user,omitempty"`
-}
-
-// revocationSubject is what a later record must concern to supersede a Revocation.
-type revocationSubject struct{ name, action, targetUser string }
-
-// getRevocationSubject returns false for a record that neither is a Revocation nor supersedes one.
-func getRevocationSubject(record *pb.AuditRecord) (_ revocationSubject, found bool) {
-	action, found := map[string]string{
-		"revoke": "revoke", "grant": "revoke", "forbid-guests": "forbid-guests", "allow-guests": "forbid-guests",
-		"delete": "delete",
-	}[record.Action]
-	return revocationSubject{record.Name, action, record.TargetUser}, found
+	// Action, User, Name, TargetUser, Role and ExpiresNanos are those of pb.AuditRecord.
+	Action       string `json:"action"`
+	User         string `json:"user"`
+	Name         string `json:"name"`
+	TargetUser   string `json:"target_user,omitempty"`
+	Role         string `json:"role,omitempty"`
+	ExpiresNanos int64  `json:"expires_ns,omitempty"`
+	// NameID and Owner are those of Name in the same history, or zero if it was deleted.
+	NameID uint64 `json:"name_id,omitempty"`
+	Owner  string `json:"owner,omitempty"`
 }
 
 // ListRevocations returns, oldest first, the revocations that users have made since the first restore. A later grant
 // cancels none, since it may be narrower than the grant of another history. A deleted group has the action of a deleted project.
 func ListRevocations(reader kv.Reader) ([]Revocation, error) {
-	latest := map[revocationSubject]Revocation{}
+	type subject struct{ name, action, targetUser string }
+	latest := map[subject]Revocation{}
 	addRecord := func(logIndex uint64, record *pb.AuditRecord) {
-		subject, found := getRevocationSubject(record)
-		isRevocation := found && record.Action == subject.action && record.User != ""
-		if isRevocation && raftgroup.IsLaterHistory(logIndex, 0) && logIndex > latest[subject].LogIndex {
-			latest[subject] = Revocation{logIndex, record.TimeNs, record.Action, record.User, record.Name, record.TargetUser}
+		key := subject{record.Name, record.Action, record.TargetUser}
+		isRevocation := slices.Contains([]string{"revoke", "forbid-guests", "delete"}, record.Action) ||
+			record.Action == "grant" && !names.IsGuest(record.TargetUser)
+		if isRevocation && record.User != "" && raftgroup.IsLaterHistory(logIndex, 0) && logIndex > latest[key].LogIndex {
+			latest[key] = Revocation{
+				LogIndex: logIndex, TimeNanos: record.TimeNs, Action: record.Action, User: record.User, Name: record.Name,
+				TargetUser: record.TargetUser, Role: record.Role, ExpiresNanos: record.ExpiresNs,
+			}
 		}
 	}
 	prefix := makeKey(tableHistory)
@@ -61,34 +63,117 @@ func ListRevocations(reader kv.Reader) ([]Revocation, error) {
 		return err
 	})
 	revocations := slices.SortedFunc(maps.Values(latest), func(a, b Revocation) int { return cmp.Compare(a.LogIndex, b.LogIndex) })
+	for i, revocation := range revocations {
+		access, err := findAccess(reader, "", revocation.Name)
+		if err != nil {
+			return nil, err
+		}
+		if access != nil && access.GetID() < revocation.LogIndex {
+			revocations[i].NameID, revocations[i].Owner = access.GetID(), access.getOwner()
+		}
+	}
 	return revocations, cmp.Or(historyErr, deletionErr)
 }
 
 // ListCommands returns the commands that repeat r in the state of another history, except where that has a later change.
-// A deletion only revokes the grants, so that no repetition releases a copy.
-func (r Revocation) ListCommands(reader kv.Reader) (commands []*pb.SharingCommand, _ error) {
-	access, err := findAccess(reader, "", r.Name)
+// reader includes the entry at readIndex. The commands are expected to commit before deadline. A deletion only revokes the
+// grants, so that it releases no copy.
+func (r Revocation) ListCommands(reader kv.Reader, readIndex uint64, deadline time.Time) (commands []*pb.SharingCommand, _ error) {
+	access, err := findAccess(reader, r.User, r.Name)
 	if access == nil || err != nil {
 		return nil, err
 	}
-	isSuperseded := map[revocationSubject]bool{}
-	historyErr := ScanHistory(reader, access.GetID(), func(record *pb.AuditRecord) error {
-		if subject, found := getRevocationSubject(record); found && record.TimeNs > r.TimeNanos {
-			isSuperseded[subject] = true
+	if r.Action == "delete" && r.User != access.getOwner() {
+		return nil, nil
+	}
+	user, err := r.selectUser(reader, access)
+	isSuperseded, historyErr := r.findLaterChanges(reader, access.GetID())
+	grants, grantErr := ListGrants(reader, access.GetID())
+	if err := cmp.Or(err, historyErr, grantErr); err != nil {
+		return nil, err
+	}
+	if r.Action == "forbid-guests" && !isSuperseded[""] {
+		policy := &pb.SharingCommand_SetGuestPolicy{SetGuestPolicy: pb.GuestPolicy_GUEST_POLICY_FORBIDDEN}
+		commands = append(commands, &pb.SharingCommand{User: user, Name: r.Name, Command: policy})
+	}
+	for _, grant := range grants {
+		if isSuperseded[grant.User] || r.Action != "delete" && grant.User != r.TargetUser {
+			continue
+		}
+		command := &pb.SharingCommand{User: user, Name: r.Name, Command: &pb.SharingCommand_RevokeGrant{RevokeGrant: grant.User}}
+		if r.Action == "grant" {
+			bounded := intersectGrants(grant, parseGrant(r.Role, r.ExpiresNanos))
+			if !isNarrower(bounded, grant) {
+				continue
+			}
+			// No command stores a grant that has expired, or one of a disabled user.
+			isDisabled := grant.GroupId == 0 && errcode.Get(RequireEnabledUser(reader, grant.User)) == errcode.Denied
+			if !isDisabled && !isSooner(bounded.ExpiresNs, deadline.UnixNano()) {
+				command.Command, command.ReadVersion = &pb.SharingCommand_AddGrant{AddGrant: bounded}, cmp.Or(access.Project.GetVersion(), readIndex)
+			}
+		}
+		commands = append(commands, command)
+	}
+	return commands, nil
+}
+
+// selectUser returns the owner if r.User, whose access is given, has no right to repeat r: only the other history may have
+// appointed or added that user. Another owner's name that is merely equal is left to reject r.User.
+func (r Revocation) selectUser(reader kv.Reader, access *Access) (string, error) {
+	err := RequireEnabledUser(reader, r.User)
+	isRefused := errcode.IsRefusal(err)
+	if err != nil && !isRefused {
+		return "", err
+	}
+	// A manager of a collection only revokes.
+	hasRight := access.Role == RoleOwner || access.Role == RoleManager && (access.Collection == nil || r.Action == "revoke") ||
+		access.Group != nil && r.Action == "revoke" && r.User == r.TargetUser
+	if isSameName := r.NameID == access.GetID() || r.Owner == access.getOwner(); isSameName && (isRefused || !hasRight) {
+		return access.getOwner(), nil
+	}
+	return r.User, nil
+}
+
+// findLaterChanges returns the grantees whose grant on the name with id was set after r, and "" if its guest policy was. A
+// narrowing does not count, because it may be the repetition of an earlier change.
+func (r Revocation) findLaterChanges(reader kv.Reader, id uint64) (map[string]bool, error) {
+	isChanged, previousGrants := map[string]bool{}, map[string]*pb.Grant{}
+	return isChanged, ScanHistory(reader, id, func(record *pb.AuditRecord) error {
+		isChange := slices.Contains([]string{"revoke", "forbid-guests", "allow-guests"}, record.Action)
+		switch record.Action {
+		case "grant":
+			grant, previous := parseGrant(record.Role, record.ExpiresNs), previousGrants[record.TargetUser]
+			isChange = previous == nil || !isNarrower(grant, previous) || isNarrower(previous, grant)
+			previousGrants[record.TargetUser] = grant
+		case "revoke", "expire":
+			delete(previousGrants, record.TargetUser)
+		}
+		if isChange && record.TimeNs > r.TimeNanos {
+			isChanged[record.TargetUser] = true
 		}
 		return nil
 	})
-	if r.Action == "forbid-guests" && !isSuperseded[revocationSubject{r.Name, r.Action, ""}] {
-		policy := &pb.SharingCommand_SetGuestPolicy{SetGuestPolicy: pb.GuestPolicy_GUEST_POLICY_FORBIDDEN}
-		commands = append(commands, &pb.SharingCommand{User: r.User, Name: r.Name, Command: policy})
+}
+
+// parseGrant returns the rights that the role and the expiry of a pb.AuditRecord describe.
+func parseGrant(role string, expiresNanos int64) *pb.Grant {
+	role, withSnapshots := strings.CutSuffix(role, snapshotsRoleSuffix)
+	grant := &pb.Grant{WithSnapshots: withSnapshots, ExpiresNs: expiresNanos}
+	if role == RoleManager.String() {
+		// A collection's manager reads its snapshots.
+		grant.Role, grant.WithSnapshots = pb.GrantRole_GRANT_ROLE_MANAGER, true
 	}
-	grants, err := ListGrants(reader, access.GetID())
-	for _, grant := range grants {
-		isRevoked := r.Action == "revoke" && grant.User == r.TargetUser || r.Action == "delete" && r.User == access.getOwner()
-		if isRevoked && !isSuperseded[revocationSubject{r.Name, "revoke", grant.User}] {
-			revocation := &pb.SharingCommand_RevokeGrant{RevokeGrant: grant.User}
-			commands = append(commands, &pb.SharingCommand{User: r.User, Name: r.Name, Command: revocation})
-		}
+	return grant
+}
+
+// intersectGrants returns grant without the rights that bound lacks.
+func intersectGrants(grant, bound *pb.Grant) *pb.Grant {
+	result := &pb.Grant{User: grant.User, Role: grant.Role, ExpiresNs: grant.ExpiresNs, WithSnapshots: grant.WithSnapshots && bound.WithSnapshots}
+	if isManagerGrant(grant) && !isManagerGrant(bound) {
+		result.Role, result.WithSnapshots = bound.Role, bound.WithSnapshots
 	}
-	return commands, cmp.Or(historyErr, err)
+	if isSooner(bound.ExpiresNs, grant.ExpiresNs) {
+		result.ExpiresNs = bound.ExpiresNs
+	}
+	return result
 }
