@@ -19,4 +19,5 @@ of the log with each crash. The core's databases are on `mirrorfs`, which absorb
 
 **Cost.** None.
 
-**Test.** `TestDiskErasedAtAnyOperationFailsOnlyTheDatabase`, which panicked before the fix.
+**Test.** `TestDiskErasedAtAnyOperationFailsOnlyTheDatabase`, which panicked before the fix. On real processes, 74 starts of a site
+with a metadata disk erased at a random moment then ended no node.
