@@ -300,6 +300,7 @@ func (d *directoryFetch) addPage(ctx context.Context, page *pb.FetchPage) error 
 			if entry.GetIsArchiveOnly() {
 				parent.MarkArchived()
 			}
+			parent.SetArchivedMtime(entry.ArchivedMtimeNs)
 			continue
 		}
 		f := newFile(entry, collections[version.GetCollectionId()], d.source, 0, content.GetBlockCount(version.GetSize()))

@@ -32,6 +32,8 @@ type Directory struct {
 	version *pb.FileVersion
 	// isArchived is set by MarkArchived.
 	isArchived bool
+	// archivedMtimeNanos is set by SetArchivedMtime.
+	archivedMtimeNanos *int64
 	// clearedChildBits are cleared in the modes of the directory's own entries.
 	clearedChildBits fs.FileMode
 	// clearedNewChildBits are cleared too, but an existing entry keeps them.
@@ -52,6 +54,8 @@ type Directory struct {
 	isCreated, isRestricted, hasFailure bool
 	// isNew is set if this Tree has created the directory. isCreated also covers earlier ones, and a mirror's.
 	isNew bool
+	// restore is set when the directory is first opened.
+	restore *restoreState
 	// resumablePartials holds the names of the partial files of failed entries.
 	resumablePartials map[string]bool
 }
@@ -105,6 +109,11 @@ func (d *Directory) openInParent(parent *openDirectory, mode openMode) (*openDir
 	}
 	if !info.IsDir() {
 		return nil, ErrContended
+	}
+	if d.restore == nil {
+		if d.restore, err = d.inspectRestore(parent); err != nil {
+			return nil, err
+		}
 	}
 	openChild := parent.openChild
 	if mode != openReadOnly && d.version != nil {
@@ -281,9 +290,9 @@ func (d *Directory) finishDirectory(open *openDirectory) error {
 	if err := d.checkDistinctNames(open); err != nil {
 		return err
 	}
-	hasMarker, err := d.loadMarker()
-	if err != nil {
-		return err
+	hasMarker := d.restore != nil && d.restore.hasMarker
+	if d.restore != nil {
+		d.version = d.restore.version
 	}
 	if err := d.sweepDirectory(open); err != nil {
 		return err

@@ -2,6 +2,7 @@ package destination
 
 import (
 	"encoding/binary"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -73,4 +74,66 @@ func TestRestoreThatWasKilledAfterAMkdirIsCompleted(t *testing.T) {
 	require.Equal(t, fs.FileMode(0o500), info.Mode().Perm()&ownerBits)
 	require.Equal(t, modificationTime, info.ModTime())
 	require.Equal(t, []string{"run"}, listNames(t, directory))
+}
+
+// addUnfinishedDirectory adds "run" as a scan finds it during its restore.
+func addUnfinishedDirectory(t *testing.T, tree *Tree, mtime time.Time) *Directory {
+	unfinished := newDirectoryEntry("run", 0o755).getVersion()
+	unfinished.MtimeNs = mtime.UnixNano()
+	indexed, err := tree.AddEntry([]byte("run"), unfinished)
+	require.NoError(t, err)
+	indexed.SetArchivedMtime(new(modificationTime.UnixNano()))
+	return indexed
+}
+
+func TestConcurrentRepetitionsOfARestoreKeepTheArchivedAttributes(t *testing.T) {
+	for _, opensBeforeFirstEnds := range []bool{false, true} {
+		directory := t.TempDir()
+		killed := openTree(t, directory, Options{})
+		archived, err := killed.AddEntry([]byte("run"), newDirectoryEntry("run", 0o555).getVersion())
+		require.NoError(t, err)
+		archived.MarkArchived()
+		info, err := archived.findOrCreate(killed.top, openOrCreate)
+		require.NoError(t, errors.Join(err, killed.Root.Close()))
+
+		first, second := openTree(t, directory, Options{}), openTree(t, directory, Options{})
+		firstRun, secondRun := addUnfinishedDirectory(t, first.Tree, info.ModTime()), addUnfinishedDirectory(t, second.Tree, info.ModTime())
+		if opensBeforeFirstEnds {
+			require.NoError(t, secondRun.withOpen(openReadOnly, func(*openDirectory) error { return nil }))
+		}
+		firstRun.Release()
+		require.NoError(t, secondRun.withOpen(openOrCreate, func(open *openDirectory) error { return open.root.WriteFile("file", nil, 0o600) }))
+		secondRun.Release()
+		for _, tree := range []*testTree{first, second} {
+			_, err = tree.writeEntries(t)
+			require.NoError(t, errors.Join(err, tree.Root.Close()))
+		}
+		info, err = os.Stat(filepath.Join(directory, "run"))
+		require.NoError(t, err)
+		require.Equal(t, fs.FileMode(0o500), info.Mode().Perm()&ownerBits)
+		require.Equal(t, modificationTime, info.ModTime())
+		require.Equal(t, []string{"run"}, listNames(t, directory))
+		require.NoError(t, os.Chmod(filepath.Join(directory, "run"), 0o700))
+	}
+}
+
+func TestDirectoryWithItsArchivedMtimeFollowsALaterChangeOfItsSource(t *testing.T) {
+	for _, isCopy := range []bool{false, true} {
+		directory := t.TempDir()
+		_, err := fetchEntries(t, directory, Options{}, newDirectoryEntry("run", 0o755))
+		require.NoError(t, err)
+		// Only a copy follows a change that precedes its own ctime.
+		mtime := modificationTime.Add(time.Hour)
+		if !isCopy {
+			mtime = time.Now().Add(time.Hour)
+		}
+		tree := openTree(t, directory, Options{})
+		tree.treeOptions.IsCopy = func(string) bool { return isCopy }
+		addUnfinishedDirectory(t, tree.Tree, mtime).Release()
+		_, err = tree.writeEntries(t)
+		require.NoError(t, errors.Join(err, tree.Root.Close()))
+		info, err := os.Stat(filepath.Join(directory, "run"))
+		require.NoError(t, err)
+		require.Equal(t, mtime.UnixNano(), info.ModTime().UnixNano())
+	}
 }

@@ -7,6 +7,7 @@ import (
 
 // getStamp returns a value that every write to a file changes.
 func getStamp(info fs.FileInfo) uint64 {
-	stat := info.Sys().(*syscall.Stat_t)
-	return hashAttributes(info, stat.Ino, stat.Ctimespec.Nano())
+	return hashAttributes(info, info.Sys().(*syscall.Stat_t).Ino, getCtimeNanos(info))
 }
+
+func getCtimeNanos(info fs.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Ctimespec.Nano() }

@@ -280,6 +280,22 @@ func (c *Cursor) FindArchivedVersion(path, hash []byte) (*pb.FileVersion, error)
 	return c.resolver.decodeVersion(path, record.GetPackedVersion())
 }
 
+// FindArchivedDirectory returns the directory at path as it was last archived, or nil.
+func (c *Cursor) FindArchivedDirectory(path []byte) (*pb.FileVersion, error) {
+	record, parent, err := c.FindRecords(path)
+	if record == nil || parent.GetSnapshotID() > record.GetSnapshotID() {
+		record = parent
+	}
+	if record == nil || err != nil {
+		return nil, err
+	}
+	file, err := c.resolver.decodeVersion(path, record.GetPackedVersion())
+	if err != nil || !file.Type.IsDirectory() {
+		return nil, err
+	}
+	return file, nil
+}
+
 // FindRecords is that of contentstate.ArchiveCursor.
 func (c *Cursor) FindRecords(path []byte) (leaf, parent contentstate.ArchiveRecord, _ error) {
 	if c.records == nil {

@@ -202,8 +202,10 @@ func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err erro
 		return nil, err
 	}
 	if view.IsParent(file) {
-		// A fetch keeps the attributes of an archived directory for its own repetition.
-		parent := &pb.Entry{File: file, IsArchiveOnly: j.query.includeExtents && j.items == nil && j.isArchiveOnly}
+		parent := &pb.Entry{File: file}
+		if err := j.describeArchivedDirectory(parent, j.path); err != nil {
+			return nil, err
+		}
 		entries, file, currentHash = append(entries, parent), nil, nil
 		if j.items != nil || !j.query.IncludeVersions {
 			return entries, nil
@@ -234,7 +236,12 @@ func (j *joinCursor) appendEntries(entries []*pb.Entry) (_ []*pb.Entry, err erro
 				return nil, err
 			}
 		}
-		if err := j.setArchivedMtime(entries[len(entries)-1]); err != nil {
+		if file.Type.IsDirectory() {
+			err = j.describeArchivedDirectory(entries[len(entries)-1], j.path)
+		} else {
+			err = j.setArchivedMtime(entries[len(entries)-1])
+		}
+		if err != nil {
 			return nil, err
 		}
 		if j.query.isForProtect {

@@ -87,7 +87,11 @@ func (p *Page) appendAncestors(resolved *view.Resolution, collection *pb.Collect
 			return err
 		}
 		if parent != nil {
-			p.Entries = append(p.Entries, &pb.Entry{Path: resolved.ToNamePath(collection, path), File: parent})
+			entry := &pb.Entry{Path: resolved.ToNamePath(collection, path), File: parent}
+			if err := join.describeArchivedDirectory(entry, path); err != nil {
+				return err
+			}
+			p.Entries = append(p.Entries, entry)
 		}
 	}
 	return nil
