@@ -127,3 +127,29 @@ func TestMirrorDeletesAPathOnlyOnceItsAbsenceIsConfirmed(t *testing.T) {
 	require.NoError(t, err)
 	require.NoFileExists(t, filepath.Join(directory, "z"))
 }
+
+// An expected failure: see journal/leads/archives-scans-and-mirrors.md.
+func TestMirrorKeepsAFileThatIsRenamedDuringEachListing(t *testing.T) {
+	t.Parallel()
+	f, directory, withFirst := mirrorLastPath(t)
+	withLast := f.entries
+	f.mayMissRenames = true
+	isFirstPage := false
+	f.authorize = func(call string, _ *pb.FileVersion) error {
+		switch call {
+		case "resolve":
+			f.entries, isFirstPage = withLast, true
+		case "page":
+			if !isFirstPage {
+				f.entries = withFirst
+			}
+			isFirstPage = false
+		}
+		return nil
+	}
+	_, err := runMirror(t, f, directory)
+	require.NoError(t, err)
+	require.NoFileExists(t, filepath.Join(directory, "a"))
+	require.NoFileExists(t, filepath.Join(directory, "z"), "the expected failure is absent; update docs/known-issues.md")
+	t.Skip("expected failure: no listing has either path of the file")
+}

@@ -26,4 +26,4 @@ Two known issues were read, and no fix was built:
 - **`protect PROJECT:` behind an unreadable link from before version 4.** The index has only the hash of its target. Cancelling every release of the project in
   doubt would undo an owner's `unprotect` of unrelated files. The command names the link and fails.
 - **A mirror drops a file whose renames pass all four listings.** The source still has it, and the next refresh fetches it. Keeping it needs a lookup of the index
-  by hash, or no deletions at all in a collection that always changes.
+  by hash, or no deletions at all in a collection that always changes. `TestMirrorKeepsAFileThatIsRenamedDuringEachListing` is the expected failure.

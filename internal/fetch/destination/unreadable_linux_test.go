@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
+	"github.com/fedstore/fedstore/internal/base/watchdog"
 )
 
 func TestRepeatedFetchVerifiesFilesThatTheirOwnerCannotRead(t *testing.T) {
@@ -66,4 +67,18 @@ func TestMirrorDeletesInDirectoriesThatTheirOwnerCannotRead(t *testing.T) {
 			require.NoDirExists(t, filepath.Join(directory, "a"))
 		})
 	}
+}
+
+// An expected failure: see journal/bugs/fetch/repeated_fetch_fails_on_unreadable_entries.md.
+func TestMirrorPlanInspectsADirectoryThatItsOwnerCannotRead(t *testing.T) {
+	dropCapabilities(t)
+	directory, entry := t.TempDir(), newTextEntry("a/f", "text")
+	require.NoError(t, refreshMirror(t, directory, newDirectoryEntry("a", 0o000), entry))
+	defer func() { require.NoError(t, os.Chmod(filepath.Join(directory, "a"), 0o700)) }()
+	plan, err := OpenMirrorPlan(directory, *mirrorOptions.MirroredSource, &watchdog.Clock{})
+	require.NoError(t, err)
+	defer plan.Close()
+	_, err = plan.InspectEntry(t.Context(), entry.path, entry.getVersion(), false)
+	require.ErrorIs(t, err, fs.ErrPermission, "the expected failure is absent; update docs/known-issues.md")
+	t.Skip("expected failure: a dry run changes no mode, so it cannot open the directory")
 }

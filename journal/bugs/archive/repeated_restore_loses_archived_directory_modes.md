@@ -15,6 +15,6 @@ uses those, if its listing shows the unfinished state, and removes the file. A m
 
 **Cost.** One small file for each archived directory while it is restored, and one `lstat` for each directory that a fetch finds in place.
 
-**Limits.** The file is not synced, so a power loss can drop it. A repetition within the agent's delay after a directory was finished can still list its unfinished state.
+**Limits.** The file is not synced, so a power loss can drop it. A repetition within the agent's delay was [fixed later](../fetch/simultaneous_repetitions_of_killed_restore_lose_directory_attributes.md).
 
 **Test.** `TestRepeatedRestoreKeepsArchivedDirectoryModes`, which replaces an expected failure that only imitated the interruption.

@@ -11,6 +11,7 @@ void the stamp that proves the ownership. The removal adds the owner's bits to t
 
 **Cost.** The ctime of such a file changes with each fetch. A kill between the two `chmod` calls leaves it readable by its owner.
 
-**Limit.** `--dry-run` changes no mode, so it still reports that it cannot read such entries.
+**Limit.** `--dry-run` changes no mode, so it still reports that it cannot read such entries. Its only other sources are a `chmod`, which a dry run must not make, and the mirror's
+records, which would call an edited file replaceable with exit code 0. `TestMirrorPlanInspectsADirectoryThatItsOwnerCannotRead` is the expected failure.
 
 **Test.** `TestRepeatedFetchVerifiesFilesThatTheirOwnerCannotRead`, `TestMirrorChangesTheModeOfAFileThatItsOwnerCannotRead`, `TestMirrorDeletesInDirectoriesThatTheirOwnerCannotRead`.

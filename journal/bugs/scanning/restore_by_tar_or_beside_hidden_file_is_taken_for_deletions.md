@@ -14,6 +14,11 @@ continues beyond 4,096 files until it meets an original, and covers the root too
 
 **Not covered.** A restore that keeps no mtime or rounds it up, and one beside a visible original. The rule of three copies applies only to local file systems.
 
+**Why no rule covers those.** Each leaves the same files, inodes and times as a plain use that must need no confirmation. A restore without mtimes equals a deterministic program
+that writes fewer outputs than before. One beside an original equals `cp -p` of three files and a deletion. In the other direction, `gzip`, `gunzip` and a deletion between two scans equal
+an unfinished restore, and there the refusal is the safe answer. A wrong deletion leaves the snapshots as they are, and the next scan indexes each restored file.
+`TestRestoreThatResemblesNewOutputDeletesNothing` and `TestDeletionAfterARewriteOfAllFilesWithTheirMtimesNeedsNoConfirmation` are the expected failures. The network mount has none.
+
 **Test.** `TestPartialRestoreOfAnotherToolDeletesNothing`, `TestDeletionBesideAHiddenFileAndOneCopyNeedsNoConfirmation`.
 
 **Regression.** The first fix took any earlier mtime in the same second for a truncated one. Two directories with files of equal size that were renamed over each other
