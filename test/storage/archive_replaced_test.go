@@ -54,20 +54,34 @@ func TestMirrorKeepsAShreddedFileThatWasTouchedAroundItsArchive(t *testing.T) {
 	})
 }
 
-// An expected failure: see journal/bugs/archive/mirror_deletes_replaced_archived_file.md.
 func TestMirrorKeepsAShreddedFileThatWasTouchedBetweenItsLastRunAndTheArchive(t *testing.T) {
 	runFixture(t, newTopology(5), func(t *testing.T, f *fixture) {
-		mirror := t.TempDir()
+		expected, mirrors := f.files[shreddedPath], []string{t.TempDir(), t.TempDir(), t.TempDir()}
 		f.publishRoot()
 		f.runAsOwner("grant", "lab", sim.GetUser(readerSite))
-		f.refreshMirror("lab", mirror)
-		f.touchOriginal(9e8)
+		for i, mirror := range mirrors {
+			f.refreshMirror("lab", mirror)
+			f.touchOriginal(9e8 + int64(i))
+		}
 		f.runAsOwner("archive", "lab:runs")
+		// This mirror has only the replacement, which has a first mtime too.
+		lateMirror := t.TempDir()
+		f.writeFile(shreddedPath, []byte("shredded"))
+		f.publishRoot()
+		f.touchOriginal(8e8)
+		f.refreshMirror("lab", lateMirror)
 		f.shredOriginals()
-		f.refreshMirror("lab", mirror)
-		require.NoFileExists(t, filepath.Join(mirror, shreddedPath), "the expected failure is absent; update docs/known-issues.md")
+		for _, mirror := range mirrors {
+			f.refreshMirror("lab", mirror)
+			require.Equal(t, expected, readFiles(t, mirror)[shreddedPath])
+		}
+		f.refreshMirror("lab", lateMirror)
+		require.NoFileExists(t, filepath.Join(lateMirror, shreddedPath))
+
+		f.runAsOwner("unprotect", "lab:"+shreddedPath, "--archived")
+		f.refreshMirror("lab", mirrors[0])
+		require.NoFileExists(t, filepath.Join(mirrors[0], shreddedPath))
 	})
-	t.Skip("expected failure: the mirror has never listed the mtime from which the fingerprint is made")
 }
 
 func TestMirrorOfAProjectKeepsAShreddedFileUntilItsRemovalOrRelease(t *testing.T) {

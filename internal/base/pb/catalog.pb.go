@@ -244,7 +244,8 @@ type Entry struct {
 	IsArchiveOnly bool `protobuf:"varint,301,opt,name=is_archive_only,json=isArchiveOnly,proto3" json:"is_archive_only,omitempty"`
 	// With is_archive_only: the original was overwritten before its deletion, so only the readers of snapshots get this entry.
 	IsReplaced bool `protobuf:"varint,302,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
-	// Only for a mirror: the mtime with which this content was archived, if file has another. replaced_fingerprints use it.
+	// For a mirror: the first mtime of this content if that has changed, or else the one with which it was archived, if file has
+	// another. replaced_fingerprints use it. For a directory in ResolveFetch: its archived mtime, if file has another.
 	ArchivedMtimeNs *int64 `protobuf:"varint,303,opt,name=archived_mtime_ns,json=archivedMtimeNs,proto3,oneof" json:"archived_mtime_ns,omitempty"`
 	// The version was read once, without a lease, from a file that kept changing. In a snapshot it also has a failure, so that
 	// a reader that ignores this field refuses it.

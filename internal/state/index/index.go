@@ -23,6 +23,7 @@ const (
 	prefixOpenDeletions = 'O' // collection ID, log index -> list of paths
 	prefixPendingScan   = 'S' // collection ID -> varint, a PendingScan
 	prefixEntry         = 'e' // collection ID, path -> packed version
+	prefixFirstMtime    = 'f' // collection ID, path -> the records of storeFirstMtimes
 	prefixLastHash      = 'h' // collection ID, path -> hash
 	prefixItem          = 'i' // project ID, collection ID, path, 0x00, stage ID -> packed version, or empty for a tombstone
 	prefixLinkTarget    = 'l' // collection ID, hash of the link -> IndexLinkRecord

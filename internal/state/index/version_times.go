@@ -61,6 +61,7 @@ func storeVersionTimes(tx kv.Writer, entry kv.LogEntry, changes *pb.IndexChanges
 	}
 	var keys, values [][]byte // The cursors must not depend on whether they see the batch's own writes.
 	var deletedFiles []deletedFile
+	var touchedFiles []touchedFile
 	var changeIndex uint32
 	err = ScanChanges(changes.PackedChanges, entryPrefix, func(key, value []byte) error {
 		_, isArchived := slices.BinarySearch(changes.ArchivedChangeIndexes, changeIndex)
@@ -70,6 +71,7 @@ func storeVersionTimes(tx kv.Writer, entry kv.LogEntry, changes *pb.IndexChanges
 			previous = entries.Value()
 		}
 		path, minSeconds := key[len(entryPrefix):], int64(math.MinInt64)
+		touchedFiles = appendIfTouched(touchedFiles, path, previous, value)
 		records := times.findRecords(path)
 		switch wasFile, isFile := hasType(previous, pb.EntryType_ENTRY_TYPE_FILE), hasType(value, pb.EntryType_ENTRY_TYPE_FILE); {
 		case !isFile && !isArchived:
@@ -89,6 +91,9 @@ func storeVersionTimes(tx kv.Writer, entry kv.LogEntry, changes *pb.IndexChanges
 	err = errors.Join(err, entries.Close(), times.Close())
 	for i := 0; i < len(keys) && err == nil; i++ {
 		err = tx.Set(keys[i], values[i])
+	}
+	if err == nil {
+		err = storeFirstMtimes(tx, changes.CollectionId, touchedFiles)
 	}
 	if err != nil {
 		return err

@@ -75,6 +75,8 @@ type joinCursor struct {
 	entries *archived.Cursor
 	// versionTimes is nil for an agent.
 	versionTimes *index.VersionTimeCursor
+	// firstMtimes is set for a mirror.
+	firstMtimes *index.FirstMtimeCursor
 	// isArchiveOnly is set if the collection has the path that Seek found only through its archive.
 	isArchiveOnly bool
 	// isReplaced is pb.Entry.is_replaced of that path.
@@ -128,6 +130,9 @@ func openJoin(core *view.Core, resolved *view.Resolution, collection *pb.Collect
 	if err == nil && !resolved.IsForAgent {
 		join.versionTimes, err = index.NewVersionTimeCursor(core.GetShardReader(collection), collection.Id)
 	}
+	if err == nil && query.isForMirror() {
+		join.firstMtimes, err = index.NewFirstMtimeCursor(core.GetShardReader(collection), collection.Id)
+	}
 	if err == nil && !collection.Unpublished {
 		archive := reader
 		if resolved.IsForAgent {
@@ -157,6 +162,9 @@ func (j *joinCursor) Close() error {
 	}
 	if j.versionTimes != nil {
 		err = errors.Join(err, j.versionTimes.Close())
+	}
+	if j.firstMtimes != nil {
+		err = errors.Join(err, j.firstMtimes.Close())
 	}
 	return err
 }

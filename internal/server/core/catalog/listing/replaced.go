@@ -13,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/archived"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
+	"github.com/fedstore/fedstore/internal/state/index"
 )
 
 // An original that was overwritten and then deleted may have been shredded, or redacted. So its archived version stays listed for
@@ -37,7 +38,11 @@ func refuseReplacedEntries(entries []*pb.Entry) {
 
 // setArchivedMtime sets pb.Entry.archived_mtime_ns of an entry at the path that Seek found.
 func (j *joinCursor) setArchivedMtime(entry *pb.Entry) error {
-	if !j.query.isForMirror() || !entry.IsArchived || j.entries == nil || j.items == nil && j.isArchiveOnly {
+	if !j.query.isForMirror() {
+		return nil
+	}
+	entry.ArchivedMtimeNs = j.firstMtimes.FindMtime(j.path, entry.File.Hash)
+	if entry.ArchivedMtimeNs != nil || !entry.IsArchived || j.entries == nil || j.items == nil && j.isArchiveOnly {
 		return nil
 	}
 	file, err := j.entries.FindArchivedVersion(j.path, entry.File.Hash)
@@ -61,8 +66,16 @@ func (q *Query) listReplacedFingerprints(core *view.Core, resolved *view.Resolut
 		if err != nil {
 			return nil, err
 		}
+		firstMtimes, err := index.NewFirstMtimeCursor(core.GetShardReader(collection), collection.Id)
+		if err != nil {
+			return nil, errors.Join(err, cursor.Close())
+		}
 		addFingerprint := func(file *pb.FileVersion) {
-			fingerprints = append(fingerprints, content.GetVersionFingerprint(resolved.ToNamePath(collection, file.Path), file.MtimeNs))
+			path := resolved.ToNamePath(collection, file.Path)
+			fingerprints = append(fingerprints, content.GetVersionFingerprint(path, file.MtimeNs))
+			if mtimeNanos := firstMtimes.FindMtime(file.Path, file.Hash); mtimeNanos != nil && *mtimeNanos != file.MtimeNs {
+				fingerprints = append(fingerprints, content.GetVersionFingerprint(path, *mtimeNanos))
+			}
 		}
 		if resolved.Project == nil {
 			start, _ := getStart(resolved, collection, q.StartAfter)
@@ -77,7 +90,7 @@ func (q *Query) listReplacedFingerprints(core *view.Core, resolved *view.Resolut
 				err = scanReplacedItems(cursor, resolved, rules.GetPathRules(collection.Id), resolved.ToCollectionPath(q.Path), addFingerprint)
 			}
 		}
-		if err = errors.Join(err, cursor.Close()); err != nil {
+		if err = errors.Join(err, cursor.Close(), firstMtimes.Close()); err != nil {
 			return nil, err
 		}
 	}
