@@ -23,3 +23,5 @@ an unfinished restore, and there the refusal is the safe answer. A wrong deletio
 
 **Regression.** The first fix took any earlier mtime in the same second for a truncated one. Two directories with files of equal size that were renamed over each other
 then counted as a restore, which failed `testUndoneRename`. The mtime must now equal the recorded one at a usual resolution.
+Two files can still have such mtimes by chance. So a local file whose ctime equals its mtime, and that was born no later, is no copy: nothing has set its mtime.
+`TestDirectoriesWithEqualMtimesThatAreRenamedOverEachOtherNeedNoConfirmation` failed without that.

@@ -78,9 +78,14 @@ func (p *probedFile) isOriginal(isNewMount bool) bool {
 // mtimeResolutions are those of archives and file systems.
 var mtimeResolutions = []time.Duration{time.Nanosecond, time.Millisecond, 10 * time.Millisecond, time.Second}
 
+// hasMtimeOfLastWrite reports whether no program has set the mtime. A copy is born after the mtime that it gets, which changes its ctime.
+func (p *probedFile) hasMtimeOfLastWrite() bool {
+	return p.isLocal && p.stat.CtimeNanos == p.stat.MtimeNanos && !p.birthTime.IsZero() && p.birthTime.UnixNano() <= p.stat.MtimeNanos
+}
+
 // seemsCopied is seemsUnchanged, except that the mtime may have lost precision, as in a tar archive.
 func (p *probedFile) seemsCopied() bool {
-	return p.err == nil && p.stat.Size == p.Size && slices.ContainsFunc(mtimeResolutions, func(resolution time.Duration) bool {
+	return p.err == nil && p.stat.Size == p.Size && !p.hasMtimeOfLastWrite() && slices.ContainsFunc(mtimeResolutions, func(resolution time.Duration) bool {
 		// A number of seconds in floating point, as in Python's tarfile, is exact to about 240 ns.
 		return time.Unix(0, p.MtimeNanos).Truncate(resolution).Sub(time.Unix(0, p.stat.MtimeNanos)).Abs() < time.Microsecond
 	})

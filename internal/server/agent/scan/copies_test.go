@@ -243,3 +243,15 @@ func TestDeletionBesideAHiddenFileAndOneCopyNeedsNoConfirmation(t *testing.T) {
 	require.NoError(t, os.Remove(f.getPath("deleted")))
 	f.requireExactScan(Job{})
 }
+
+func TestDirectoriesWithEqualMtimesThatAreRenamedOverEachOtherNeedNoConfirmation(t *testing.T) {
+	f := newFixture(t, "n/a", "e/a")
+	stat, err := os.Stat(f.getPath("n/a"))
+	require.NoError(t, err)
+	time.Sleep(fineTick)
+	require.NoError(t, os.Chtimes(f.getPath("e/a"), time.Time{}, stat.ModTime()))
+	f.requireExactScan(Job{})
+	require.NoError(t, os.Rename(f.getPath("e"), f.getPath("previous")))
+	require.NoError(t, os.Rename(f.getPath("n"), f.getPath("e")))
+	f.requireExactScan(Job{})
+}
