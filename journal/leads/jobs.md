@@ -8,7 +8,7 @@
 | `job wait` never ends while a narrowing awaits the deletions of a wiped disk | Repeated attempts no longer count as progress, by the same fix. That case was not run |
 | A complete job is listed as "494 KiB of 551 MiB", or "105 MiB of 257 MiB" | [Fixed](../bugs/jobs/succeeded_job_is_listed_as_incomplete.md) |
 | A reader's `--update-project` creates a schedule that can only fail | [Fixed earlier](../bugs/projects-and-snapshots/job_reports_success_for_what_protect_fails.md) |
-| A killed agent's reservations fail a job through nearly full pledges | Open: `agent_restart_fails_job_within_pledges.py` |
+| A killed agent's reservations fail a job through nearly full pledges | [Fixed](../bugs/jobs/agent_restart_fails_job_within_pledges.md) |
 | A refusal during an outage drops a job's pending region | [Fixed earlier](../bugs/regions/outage_drops_region_of_running_schedule.md), and an outage is no longer a refusal |
 | `job wait` reports a later run, which hides the awaited run's failure | No wrong answer, by reading: the later run covers the same path, so exit code 0 means that it is saved |
 | `job cancel` restarts the attempts of other jobs; a mapped write between the hash and a reuse; 2 s of lease wait for each open writer; a mount that appears after a job's attempt | Not examined |

@@ -102,6 +102,25 @@ func TestJobOutlastsTheReservationsOfItsKilledAgent(t *testing.T) {
 	})
 }
 
+func TestJobOutlastsTheReservationsOfItsKilledAgentWithinPledges(t *testing.T) {
+	topology := sim.NewTopology(5)
+	for i := range topology.Sites {
+		topology.Sites[i].Pledge = "1650KiB"
+	}
+	runTopologyFixture(t, topology, newSmallFiles(), func(f *fixture) {
+		for _, site := range topology.Sites {
+			f.RunAsAdmin(f.t, site.Name, "quota", "set", ownerSite, "none")
+		}
+		jobID := f.startSlowUpload()
+		f.killTargets(ownerAgent)()
+		f.runCommand(0, "job", "wait", jobID, "--timeout", "3m")
+		f.requireLastSnapshot()
+
+		f.writeFile("excess", simtest.GenerateBytes(2, 1e6))
+		require.Contains(f.t, string(f.runCommand(6, "protect", "data:").Stderr), "pledge")
+	})
+}
+
 func TestJobSavesANewFileBesideARenamedOneAfterACoreStops(t *testing.T) {
 	runTopologyFixture(t, sim.NewTopology(7), newSmallFiles(), func(f *fixture) {
 		for round, site := range []string{"site04", "site05", "site06"} {

@@ -1,9 +1,11 @@
 package writer
 
 import (
+	"context"
 	"slices"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/commandorder"
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
@@ -49,13 +51,48 @@ func isCausedByOutage(state local.Snapshot, planErr error, plan planFunc) bool {
 }
 
 // planReservationOrWait returns errcode.Unavailable for a refusal that an outage causes, unless the writer has another request
-// to try: one without excluded sites, or a smaller compaction.
-func planReservationOrWait(state local.Snapshot, request *pb.ReserveStripesRequest, plan planFunc) (*pb.DurabilityCommand, error) {
-	command, err := plan(state)
-	if len(request.ExcludeSites) == 0 && request.Purpose != pb.SessionPurpose_SESSION_PURPOSE_COMPACTION && isCausedByOutage(state, err, plan) {
-		return nil, errcode.New(errcode.Unavailable, "%w", err)
+// to try: one without excluded sites, or a smaller compaction. A job also waits for the other sessions of its publisher.
+func planReservationOrWait(
+	ctx context.Context, state local.Snapshot, publisherID uint64, request *pb.ReserveStripesRequest, plan planFunc,
+) (*pb.DurabilityCommand, error) {
+	command, refusal := plan(state)
+	if errcode.Get(refusal) != errcode.Placement || len(request.ExcludeSites) > 0 || request.Purpose == pb.SessionPurpose_SESSION_PURPOSE_COMPACTION {
+		return command, refusal
 	}
-	return command, err
+	if isCausedByOutage(state, refusal, plan) {
+		return nil, errcode.New(errcode.Unavailable, "%w", refusal)
+	}
+	if commandorder.GetAuthority(ctx).GetJobId() == 0 {
+		return command, refusal
+	}
+	uploading, err := listOtherReservedStripes(state, &pb.DurabilityCommand{SessionId: request.SessionId, PublisherId: publisherID})
+	if err == nil && len(uploading) > 0 && isCausedByStripes(state, uploading, plan) {
+		return nil, errcode.New(errcode.Unavailable, "%d stripes of other or interrupted protects have yet to commit or expire: %w", len(uploading), refusal)
+	}
+	return command, refusal
+}
+
+// isCausedByStripes reports whether plan, which has refused, would succeed without stripes, at least after an outage.
+func isCausedByStripes(state local.Snapshot, stripes []*pb.Stripe, plan planFunc) bool {
+	planWithoutStripes := func(state local.Snapshot) (*pb.DurabilityCommand, error) {
+		for _, stripe := range stripes {
+			fragmentBytes, err := placement.GetFragmentBytes(stripe)
+			if err != nil {
+				return nil, err
+			}
+			for _, group := range stripe.Groups {
+				state.Table.AddUsage(group, -int64(fragmentBytes))
+			}
+			state.Table.Usages = placement.AddLayoutUsage(state.Table.Usages, stripe, fragmentBytes, -1)
+		}
+		return plan(state)
+	}
+	table, err := keyspace.LoadSiteTable(state)
+	if err != nil {
+		return false
+	}
+	_, err = planWithoutStripes(local.Snapshot{View: state.View, Table: table})
+	return err == nil || isCausedByOutage(state, err, planWithoutStripes)
 }
 
 // planReassignmentOrWait returns errcode.Unavailable for a refusal that an outage causes. If a new stripe of a narrower layout

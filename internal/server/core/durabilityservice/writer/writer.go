@@ -52,7 +52,7 @@ func (s *Service) ReserveStripes(ctx context.Context, request *pb.ReserveStripes
 	defer s.reservingCount.Add(-1)
 	stripes, logIndex, err := s.proposePlan(ctx, func(state local.Snapshot) (*pb.DurabilityCommand, error) {
 		activeVersion := s.replica.GetVersion(raftgroup.Durability)
-		command, err := planReservationOrWait(state, request, func(state local.Snapshot) (*pb.DurabilityCommand, error) {
+		command, err := planReservationOrWait(ctx, state, publisher.Id, request, func(state local.Snapshot) (*pb.DurabilityCommand, error) {
 			return planReservation(state, activeVersion, publisher, collection, request, pendingCount)
 		})
 		if err != nil {
