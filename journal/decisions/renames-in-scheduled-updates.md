@@ -5,7 +5,7 @@ the file, and keeping it shares what may have been deleted. Three rules in a row
 All read one state of the index, which is the same after `mv a b` as after `cp -p a b` and a later `rm a`.
 
 **Rule.** An item that the index lacks stays if it has a saved copy, and more withheld paths have its content and mtime than when an update last found its original.
-Each update stores those counts, where they are not 0, in `access` (`ItemDuplicates`).
+Each update stores those counts, where they are not 0, in `access` (`ItemDuplicates`), [with hashes of the duplicates](../bugs/jobs/schedule_keeps_deleted_file_or_drops_renamed_file.md).
 
 | Option | Why not |
 |---|---|

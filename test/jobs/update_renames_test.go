@@ -25,6 +25,12 @@ func (f *fixture) applyStep(step string) {
 		require.NoError(f.t, os.Rename(getLocalPath(1), getLocalPath(2)))
 	case "rm":
 		require.NoError(f.t, os.Remove(getLocalPath(1)))
+	case "mkdir":
+		require.NoError(f.t, os.Mkdir(getLocalPath(1), 0o755))
+	case "protect":
+		f.runCommand(0, "protect", "data:"+words[1])
+	case "update":
+		f.runCommand(0, "project", "update", "study")
 	case "edit":
 		f.writeFile(words[1], []byte("edited"))
 	default:
@@ -50,6 +56,19 @@ func TestScheduleTellsARenameFromTheDeletionOfADuplicatedFile(t *testing.T) {
 		"deleted, duplicate renamed":        {steps: "cp-p raw/original copy; run; mv copy new; rm raw/original", path: "raw/original"},
 		"deleted, pinned with a duplicate":  {steps: "rm raw/original; run; cp-p - raw/late; cp-p - copy; run; rm raw/late", path: "raw/late"},
 		"deleted outside, after an edit":    {steps: "cp-p outside copy; edit outside; run; rm outside", path: "outside", hasTwin: true},
+
+		"deleted, replaced by a directory": {steps: "run; rm outside; mkdir outside; edit outside/new", path: "outside", hasTwin: true},
+		"renamed, replaced by a directory": {steps: "run; mv outside new; mkdir outside", path: "outside", hasTwin: true, isShared: true},
+		"deleted with a twin's rename":     {steps: "run; mv outside new; rm raw/original", path: "raw/original", hasTwin: true},
+		"deleted with a twin's move":       {steps: "run; mv raw/original original; rm outside", path: "outside", hasTwin: true},
+		"moved with a twin's deletion":     {steps: "run; mv raw/original original; rm outside", path: "raw/original", hasTwin: true, isShared: true},
+		"renamed with a twin":              {steps: "run; mv outside new; mv raw/original other", path: "outside", hasTwin: true, isShared: true},
+		"renamed after a twin":             {steps: "mv outside new; run; mv raw/original other", path: "raw/original", hasTwin: true, isShared: true},
+		"renamed, duplicate saved":         {steps: "cp-p - copy; run; protect copy; mv raw/original new", path: "raw/original", isShared: true},
+		"renamed, duplicate saved later":   {steps: "cp-p - copy; run; mv raw/original new; run; protect copy", path: "raw/original", isShared: true},
+		"renamed, duplicate pinned":        {steps: "cp-p - copy; run; update; mv raw/original new", path: "raw/original", isShared: true},
+		"renamed and saved, duplicate not": {steps: "cp-p - copy; run; mv raw/original new; protect new", path: "raw/original"},
+		"deleted, one duplicate saved":     {steps: "cp-p - copy; cp-p - second; run; protect copy; rm raw/original", path: "raw/original"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, newSmallFiles(), func(f *fixture) {
@@ -71,4 +90,19 @@ func TestScheduleTellsARenameFromTheDeletionOfADuplicatedFile(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestScheduleRemovesADirectoryThatAFileHasReplaced(t *testing.T) {
+	runFixture(t, newSmallFiles(), func(f *fixture) {
+		f.applyStep("mkdir docs")
+		f.applyStep("mkdir empty")
+		f.applyStep("cp-p - docs/protocol")
+		f.createSavedProject("data:")
+		for _, step := range []string{"rm docs/protocol", "rm docs", "edit docs", "rm empty", "edit empty", "run"} {
+			f.applyStep(step)
+		}
+		f.runCommand(3, "stat", "study:data/docs")
+		f.runCommand(3, "stat", "study:data/empty")
+		f.runCommand(0, "fetch", "study:", f.t.TempDir())
+	})
 }

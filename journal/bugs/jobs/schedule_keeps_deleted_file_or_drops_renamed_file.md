@@ -11,6 +11,19 @@
 **Cause, by reading.** `selectVersion` keeps the old item if the unsaved entry is a directory. `hasGainedPath` lets one new path defer any number of items,
 and compares with a count that a protect or a `project update` has made outdated.
 
-**Open.** No fix was tried.
+**Fix.**
 
-**Test.** `test/knownissues/access/schedule_keeps_deleted_file_or_drops_renamed_file.py` is expected to fail.
+- An item whose path has an unsaved entry of the other kind counts as missing from the index, so it stays only if it was renamed.
+- Missing items with one content and mtime compete for the new paths (`update_rename_evidence.go`). If those do not suffice, only the items whose base name
+  a withheld path has stay. The index has no inodes, so nothing else tells which of two equal files was deleted.
+- Beside each count, an update stores a hash for each pair of the item and a duplicate. A recorded duplicate that has been saved or pinned since no longer counts.
+  A count alone cannot do that: `protect copy; mv a new` and `mv a new; protect new` give the same counts.
+
+**Cost.** An update with a missing item whose content is withheld reads the entries and the items once more. The record is up to 17 times as large, within its
+former limit. Neither was timed.
+
+**Limits.** Of two equal files, one deleted and one renamed to another base name, both leave the project until the next `protect`. The pairs cover
+16 duplicates of one content, and only the room that the counts leave.
+
+**Tests.** Twelve new cases of `TestScheduleTellsARenameFromTheDeletionOfADuplicatedFile`, of which six failed without the fix, and
+`TestScheduleRemovesADirectoryThatAFileHasReplaced`. The tester's script holds.

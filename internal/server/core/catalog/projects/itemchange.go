@@ -53,8 +53,9 @@ type itemChange struct {
 	oldestReplacedVersion uint64
 	// changeDigest is that of pb.ProjectResponse.
 	changeDigest uint64
-	// withheldCounts is nil until the update of a schedule needs it.
-	withheldCounts map[renameKey]uint32
+	// withheldEntries and renameEvidence are nil until the update of a schedule needs them.
+	withheldEntries map[renameKey]withheldEntries
+	renameEvidence  *renameEvidence
 	// mayWithholdEntries is set once such an update has met an entry that it does not pin.
 	mayWithholdEntries bool
 	// failures name what the change leaves out, and refusals why it must not be published.

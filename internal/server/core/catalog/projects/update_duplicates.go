@@ -2,6 +2,7 @@ package projects
 
 import (
 	"context"
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -22,6 +23,32 @@ type duplicateCounts struct {
 	recorded *pb.ItemDuplicates
 	// current is by the hash of the path. It exceeds sharing.MaxDuplicatedItemCount by at most one element.
 	current map[uint64]uint32
+	// currentPairs has results of hashPair, which say which entries the counts stand for. They are stored with a count of 1 in the
+	// room that current leaves.
+	currentPairs map[uint64]bool
+}
+
+// hashPair differs from the hash of any path, since no path has a zero byte.
+func hashPair(itemPath []byte, entryID uint64) uint64 {
+	return xxhash.Sum64(binary.BigEndian.AppendUint64(slices.Concat(itemPath, []byte{0}), entryID))
+}
+
+// listRecordedDuplicates returns those of entryIDs that the recorded count of path includes.
+func (d *duplicateCounts) listRecordedDuplicates(path []byte, entryIDs []uint64) (recordedIDs []uint64) {
+	for _, entryID := range entryIDs {
+		if _, isFound := slices.BinarySearch(d.recorded.PathHashes, hashPair(path, entryID)); isFound {
+			recordedIDs = append(recordedIDs, entryID)
+		}
+	}
+	return recordedIDs
+}
+
+func (d *duplicateCounts) addPairs(path []byte, entryIDs []uint64) {
+	for _, entryID := range entryIDs {
+		if len(d.currentPairs) < sharing.MaxDuplicatedItemCount {
+			d.currentPairs[hashPair(path, entryID)] = true
+		}
+	}
 }
 
 func (d *duplicateCounts) getRecordedCount(path []byte) uint32 {
@@ -31,11 +58,6 @@ func (d *duplicateCounts) getRecordedCount(path []byte) uint32 {
 		}
 	}
 	return 0
-}
-
-// hasGainedPath reports whether withheldCount exceeds the number of duplicates that the item at path is known to have had.
-func (d *duplicateCounts) hasGainedPath(path []byte, withheldCount uint32) bool {
-	return !d.recorded.IsOverflowed && withheldCount > d.getRecordedCount(path)
 }
 
 func (d *duplicateCounts) setCount(path []byte, count uint32) {
@@ -50,10 +72,12 @@ func (d *duplicateCounts) retainCount(path []byte) { d.setCount(path, d.getRecor
 func (d *duplicateCounts) encodeCurrent() *pb.ItemDuplicates {
 	encoded := &pb.ItemDuplicates{CollectionId: d.recorded.CollectionId, IsOverflowed: len(d.current) > sharing.MaxDuplicatedItemCount}
 	if !encoded.IsOverflowed {
-		encoded.PathHashes = slices.Sorted(maps.Keys(d.current))
+		pairs := slices.Sorted(maps.Keys(d.currentPairs))
+		encoded.PathHashes = slices.AppendSeq(pairs[:min(len(pairs), sharing.MaxDuplicatedItemCount-len(d.current))], maps.Keys(d.current))
+		slices.Sort(encoded.PathHashes)
 	}
 	for _, hash := range encoded.PathHashes {
-		encoded.Counts = append(encoded.Counts, d.current[hash])
+		encoded.Counts = append(encoded.Counts, max(d.current[hash], 1))
 	}
 	return encoded
 }
@@ -69,11 +93,20 @@ func (s *itemSource) recordDuplicates(ctx context.Context) error {
 			return err
 		}
 	}
-	if len(s.withheldCounts) > 0 {
+	if len(s.withheldEntries) > 0 {
 		err := s.visitMirroredEntries(ctx, func(entry mirroredEntry) {
-			count := max(s.getWithheldCount(entry.item), s.getWithheldCount(entry.saved))
+			versions := []*pb.FileVersion{entry.item, entry.saved}
 			if !entry.isWithheld() {
-				count = max(count, s.getWithheldCount(entry.current))
+				versions = append(versions, entry.current)
+			} else if isReplacedByOtherKind(entry.item, entry.current) {
+				return // retainCount has taken it.
+			}
+			var count uint32
+			for _, file := range versions {
+				if s.getWithheldCount(file) > 0 {
+					count = max(count, s.getWithheldCount(file))
+					duplicates.addPairs(entry.current.Path, s.withheldEntries[getRenameKey(file)].entryIDs)
+				}
 			}
 			duplicates.setCount(entry.current.Path, count)
 		})

@@ -30,6 +30,13 @@ func getRenameKey(file *pb.FileVersion) renameKey {
 	return renameKey{getContentKey(file), file.MtimeNs}
 }
 
+// withheldEntries describes the withheld entries with one renameKey.
+type withheldEntries struct {
+	count uint32
+	// entryIDs is a result of appendEntryID.
+	entryIDs []uint64
+}
+
 // defersDeletion reports whether the update of a schedule keeps item, which the index lacks, because it may have been renamed to
 // a path that is not saved yet.
 func (s *itemSource) defersDeletion(ctx context.Context, item *pb.FileVersion) (bool, error) {
@@ -42,30 +49,33 @@ func (s *itemSource) defersDeletion(ctx context.Context, item *pb.FileVersion) (
 			return saved != nil, err
 		}
 	}
-	if err := s.loadWithheldCounts(ctx); err != nil || len(s.withheldCounts) == 0 {
+	if err := s.loadWithheldCounts(ctx); err != nil || len(s.withheldEntries) == 0 {
 		return false, err
 	}
 	if view.IsParent(item) {
-		return s.hasWithheldContentBeneath(item.Path)
+		return s.hasWithheldContentBeneath(ctx, item.Path)
 	}
-	isDeferred, err := s.isRenamedWithCopy(item)
+	isDeferred, err := s.isRenamedWithCopy(ctx, item)
 	if isDeferred && !item.Type.IsDirectory() {
 		s.Progress.AddWarning(s.getProjectPath(item.Path), "not removed, because its content is at a new path that is in no snapshot")
 	}
 	return isDeferred, err
 }
 
-// isRenamedWithCopy reports whether item has more withheld entries with its renameKey than when an update last found it in the
-// index, and has a saved copy, without which no member could read it.
-func (s *itemSource) isRenamedWithCopy(item *pb.FileVersion) (bool, error) {
-	if !s.schedule.duplicates.hasGainedPath(item.Path, s.getWithheldCount(item)) {
+// isRenamedWithCopy reports whether item, which the index lacks, is at a withheld path, and has a saved copy, without which no member
+// could read it.
+func (s *itemSource) isRenamedWithCopy(ctx context.Context, item *pb.FileVersion) (bool, error) {
+	if s.getWithheldCount(item) == 0 || s.schedule.duplicates.recorded.IsOverflowed {
 		return false, nil
+	}
+	if err := s.loadRenameEvidence(ctx); err != nil || !s.isRenamed(item) {
+		return false, err
 	}
 	return s.schedule.tree.HasSavedCopy(item)
 }
 
 // hasWithheldContentBeneath reports whether the item of directory must stay, with its mode, for an item that is kept in it.
-func (s *itemSource) hasWithheldContentBeneath(directory []byte) (_ bool, err error) {
+func (s *itemSource) hasWithheldContentBeneath(ctx context.Context, directory []byte) (_ bool, err error) {
 	items, err := s.openItems(directory)
 	if err != nil {
 		return false, err
@@ -77,7 +87,7 @@ func (s *itemSource) hasWithheldContentBeneath(directory []byte) (_ bool, err er
 		if err != nil {
 			return false, err
 		}
-		if isRenamed, err := s.isRenamedWithCopy(item); isRenamed || err != nil {
+		if isRenamed, err := s.isRenamedWithCopy(ctx, item); isRenamed || err != nil {
 			return isRenamed, err
 		}
 	}
@@ -89,22 +99,24 @@ func (c *itemChange) getWithheldCount(file *pb.FileVersion) uint32 {
 	if file == nil {
 		return 0
 	}
-	return c.withheldCounts[getRenameKey(file)]
+	return c.withheldEntries[getRenameKey(file)].count
 }
 
-// loadWithheldCounts sets c.withheldCounts from all collections of the update, unless it is set.
+// loadWithheldCounts sets c.withheldEntries from all collections of the update, unless it is set.
 func (c *itemChange) loadWithheldCounts(ctx context.Context) error {
-	if c.withheldCounts != nil {
+	if c.withheldEntries != nil {
 		return nil
 	}
-	c.withheldCounts = map[renameKey]uint32{}
+	c.withheldEntries = map[renameKey]withheldEntries{}
 	for _, source := range c.sources {
 		if source.schedule == nil {
 			continue
 		}
 		err := source.visitMirroredEntries(ctx, func(entry mirroredEntry) {
 			if entry.isWithheld() {
-				c.withheldCounts[getRenameKey(entry.current)]++
+				key := getRenameKey(entry.current)
+				withheld := c.withheldEntries[key]
+				c.withheldEntries[key] = withheldEntries{withheld.count + 1, source.appendEntryID(withheld.entryIDs, entry.current.Path)}
 			}
 		})
 		if err != nil {

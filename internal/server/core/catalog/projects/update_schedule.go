@@ -49,7 +49,7 @@ func (s *itemSource) openScheduledUpdate() error {
 	}
 	s.schedule = &scheduledUpdate{
 		job: job, tree: tree, lastSnapshot: snapshots[max(0, len(snapshots)-1):], isJobCollection: job.Options.CollectionId == s.collection.Id,
-		duplicates: duplicateCounts{recorded: duplicates, current: map[uint64]uint32{}},
+		duplicates: duplicateCounts{recorded: duplicates, current: map[uint64]uint32{}, currentPairs: map[uint64]bool{}},
 		findFirstVersionOfRun: once.NewValues(func() (uint64, error) {
 			return findFirstVersionSince(s.Replica.GetReader(raftgroup.Access), s.resolved.Project, job.CurrentRun.GetStartNs())
 		}),
@@ -112,8 +112,8 @@ func (u *scheduledUpdate) selectVersion(current *pb.FileVersion, old leaf) (*pb.
 	return saved, nil
 }
 
-// pinCurrentVersion is pinVersion for an entry of the index. If a schedule has not saved that, it stages the run's version or
-// keeps old, and returns false.
+// pinCurrentVersion is pinVersion for an entry of the index. If a schedule has not saved that, it stages the run's version, or
+// keeps or drops old, and returns false.
 func (m *itemMerge) pinCurrentVersion(ctx context.Context, current *pb.FileVersion, old leaf) (isNew bool, _ error) {
 	if m.schedule == nil || old.file != nil && isSameVersion(current, old.file) {
 		return m.pinVersion(ctx, current, old)
@@ -141,5 +141,18 @@ func (m *itemMerge) pinCurrentVersion(ctx context.Context, current *pb.FileVersi
 	if old.file == nil {
 		return false, nil
 	}
+	if isReplacedByOtherKind(old.file, current) {
+		m.schedule.duplicates.retainCount(old.file.Path)
+		if isDeferred, err := m.defersDeletion(ctx, old.file); err != nil {
+			return false, err
+		} else if !isDeferred {
+			return false, m.dropItem(ctx, old)
+		}
+	}
 	return false, m.keepItem(ctx, old)
+}
+
+// isReplacedByOtherKind reports whether exactly one of item, which may be nil, and entry is a directory. The item was then deleted or renamed.
+func isReplacedByOtherKind(item, entry *pb.FileVersion) bool {
+	return item != nil && item.Type.IsDirectory() != entry.Type.IsDirectory()
 }
