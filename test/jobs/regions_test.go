@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -39,5 +40,21 @@ func TestDirectoryRenamedWithoutNotificationOrScanKeepsItsRegion(t *testing.T) {
 		f.runCommand(0, "protect", "data:")
 		require.Equal(f.t, "valley", f.getRegion("data:day1/new"), "the expected failure is absent; update docs/known-issues.md")
 		f.t.Skip("expected failure: nothing tells the agent that the directory was at the restricted path")
+	})
+}
+
+// No notification and no scan of the whole collection shows where the directories went.
+func TestDirectoriesRotatedBetweenPartialScansKeepTheirRegion(t *testing.T) {
+	runTopologyFixture(t, newRegionTopology(), newSmallFiles(), func(f *fixture) {
+		f.runCommand(0, "protect", "data:raw", "--region", "north")
+		restrictedPath := filepath.Join(f.root, "raw")
+		for day := range 66 {
+			require.NoError(f.t, os.Rename(restrictedPath, filepath.Join(f.root, fmt.Sprint("day", day))))
+			require.NoError(f.t, os.Mkdir(restrictedPath, 0o755))
+			f.runCommand(0, "protect", "data:raw")
+		}
+		f.writeFile("day1/new", []byte("new"))
+		f.runCommand(0, "protect", "data:")
+		require.Equal(f.t, "north", f.getRegion("data:day1/new"))
 	})
 }

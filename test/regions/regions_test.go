@@ -159,6 +159,10 @@ var testCases = []struct {
 	{"a rename into an unrelated region can be undone", testUndoneRename},
 	{"a hard link is not a rename", testHardLinksInTwoRegions},
 	{"a rename before any scan keeps the region", testDirectoryRenamedBeforeAnyScan},
+	{"a rename keeps the region in a burst of rotations", testBurstOfRotations},
+	{"a rename through a restricted path keeps the region", testDirectoryRenamedThroughRule},
+	{"a rename out of a new parent keeps the region", testDirectoryRenamedOutOfNewParent},
+	{"a rename of a new directory into an unrelated region is refused", testNewDirectoryRenamedIntoUnrelatedRegion},
 }
 
 func TestRegions(t *testing.T) {

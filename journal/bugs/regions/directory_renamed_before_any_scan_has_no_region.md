@@ -19,6 +19,4 @@ stopped or restarts before that scan, for another machine's change on NFS, and a
 **Tests.** `TestRegions//a_rename_before_any_scan_keeps_the_region`, `TestCreationTrackerFollowsOnlyDirectoriesCreatedAtTrackedPaths`.
 `TestDirectoryRenamedWithoutNotificationOrScanKeepsItsRegion` is an expected failure.
 
-**What a tester (a model) then found.** After 150 rotations in 3 s, 93 to 114 files were saved outside the region, against 150 before the fix: at each 64th entry,
-`pruneEntries` deletes directories that no scan has indexed yet. A directory that is renamed to the path and away again, or created in a new parent, is not followed.
-`test/knownissues/access/rotated_directories_lose_region.py` has these. No fix was tried.
+**Later.** A tester found [four gaps](rotated_directories_lose_region.md). Their fix also follows a directory that is only renamed through the path.

@@ -231,16 +231,23 @@ func (m *monitor) detectChanges(ctx context.Context) error {
 	}
 	defer release()
 	job.FileLimiter = m.Indexer.rescanLimiter
+	beginObserver, collection := m.Indexer.BeginScanObserver, m.registry.FindCollection(m.Name)
+	if collection == nil {
+		beginObserver = ignoreScan
+	}
+	observeChanges, endScan := beginObserver(ctx, collection)
 	queueChanges := job.Submit
 	job.Submit = func(ctx context.Context, changes []statcache.Change) error {
-		if len(changes) > 0 {
+		if observeChanges(changes); len(changes) > 0 {
 			m.hasPartialDetection.Store(true)
 		}
 		return queueChanges(ctx, changes)
 	}
 	if err := scan.ScanPaths(ctx, job, scan.WholeTree); err != nil {
+		endScan(nil)
 		return err
 	}
+	endScan(scan.WholeTree)
 	if m.hasPartialDetection.Swap(false) {
 		// A round of the root alone confirms the deletions of the earlier ones.
 		if err := m.queue.AddSuspect(ctx, "", 0); err != nil {

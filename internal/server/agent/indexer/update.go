@@ -276,7 +276,8 @@ func (u *Updater) UpdateIndex(ctx context.Context, update Update) (*pb.Position,
 		batches.skipped.observeJob(&job)
 	}
 	observeChanges, endScan := u.Indexer.BeginScanObserver(ctx, update.Collection)
-	defer endScan()
+	var completedTargets map[string]scan.Scope
+	defer func() { endScan(completedTargets) }()
 	job.Submit = func(ctx context.Context, changes []statcache.Change) error {
 		observeChanges(changes)
 		if update.ObserveChanges != nil {
@@ -307,6 +308,9 @@ func (u *Updater) UpdateIndex(ctx context.Context, update Update) (*pb.Position,
 	position, err := u.endUpdate(ctx, update, batches, scanErr)
 	if err != nil {
 		return nil, err
+	}
+	if scanErr == nil {
+		completedTargets = update.Targets
 	}
 	return position, scanErr
 }

@@ -2,19 +2,16 @@ package regions
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/server/agent/dataset"
-	"github.com/fedstore/fedstore/internal/server/agent/statcache"
 )
 
-// pruningInterval bounds the record for a path that is replaced often. After that many entries, those that the index has
-// at no path are deleted, except the last retainedEntryCount, whose renames it may not have yet.
+// pruningInterval bounds the record for a path that is replaced often. After that many entries, those that the next scan of the
+// whole collection finds at no path are deleted, except the last retainedEntryCount, which may be moving during that scan.
 const (
 	pruningInterval    = 64
 	retainedEntryCount = 32
@@ -35,6 +32,9 @@ func (p *Policy) RecordRuleInodes(ctx context.Context) error {
 		return err
 	}
 	rules, err := p.listRules(ctx)
+	if err == nil {
+		err = p.recordCreatedDirectories(ctx, nil) // A rename that precedes a rule must not count for it.
+	}
 	if err != nil {
 		return err
 	}
@@ -54,14 +54,44 @@ func (p *Policy) recordInodes(ctx context.Context, rules *ruleSet, observed obse
 		dataset.FlushEvents() // A creation that precedes a rule must not count for it.
 		p.service.getCreationTracker(p.collection.Name).setTrackedPaths(listTrackedPaths(record))
 	}
-	if err != nil || len(prunablePaths) == 0 {
-		return err
+	if err == nil && len(prunablePaths) > 0 {
+		p.service.requestPruning(p.collection.Name, prunablePaths, record.Generation)
 	}
-	return p.pruneEntries(ctx, newInodeHistory(record, nil, p.service.registry.IsRegionInside), prunablePaths)
+	return err
 }
 
-// pruneEntries deletes the earlier entries of paths whose inodes have left the collection.
-func (p *Policy) pruneEntries(ctx context.Context, history *inodeHistory, paths map[string]bool) error {
+// requestPruning lets the next scan of the whole collection prune the entries of paths that have ended by generation.
+func (s *Service) requestPruning(collectionName string, paths map[string]bool, generation uint64) {
+	s.trackedInodesMutex.Lock()
+	defer s.trackedInodesMutex.Unlock()
+	if s.pruningRequestsByName[collectionName] == nil {
+		s.pruningRequestsByName[collectionName] = map[string]uint64{}
+	}
+	for path := range paths {
+		s.pruningRequestsByName[collectionName][path] = generation
+	}
+}
+
+func (s *Service) listPruningRequests(collectionName string) (generationByPath map[string]uint64) {
+	s.trackedInodesMutex.Lock()
+	defer s.trackedInodesMutex.Unlock()
+	return maps.Clone(s.pruningRequestsByName[collectionName])
+}
+
+func (s *Service) deletePruningRequests(collectionName string, generationByPath map[string]uint64) {
+	s.trackedInodesMutex.Lock()
+	defer s.trackedInodesMutex.Unlock()
+	maps.DeleteFunc(s.pruningRequestsByName[collectionName], func(path string, generation uint64) bool { return generationByPath[path] == generation })
+}
+
+// pruneEntries deletes the earlier entries whose inodes have left the collection. It follows a scan of the whole collection,
+// before which listPruningRequests has returned generationByPath. The cache may still lack the changedInodes of that scan.
+func (p *Policy) pruneEntries(ctx context.Context, generationByPath map[string]uint64, changedInodes map[uint64]bool) error {
+	defer p.service.deletePruningRequests(p.collection.Name, generationByPath)
+	history, err := p.loadInodeHistory(nil)
+	if err != nil {
+		return err
+	}
 	inodeByPath, observed, err := p.findRecordedInodes(ctx, history, []string{""})
 	if err != nil {
 		return err
@@ -80,14 +110,16 @@ func (p *Policy) pruneEntries(ctx context.Context, history *inodeHistory, paths 
 	getKey := func(entry *inodeEntry) entryKey { return entryKey{string(entry.Path), entry.Inode, entry.BirthNs} }
 	isDeleted, laterCounts := map[entryKey]bool{}, map[string]int{}
 	for _, entry := range slices.Backward(history.record.Entries) {
-		if path := string(entry.Path); paths[path] {
-			isDeleted[getKey(entry)] = laterCounts[path] >= retainedEntryCount && !isIndexed[entry]
+		if path := string(entry.Path); generationByPath[path] != 0 {
+			isDeleted[getKey(entry)] = laterCounts[path] >= retainedEntryCount && !isIndexed[entry] && !changedInodes[entry.Inode]
 			laterCounts[path]++
 		}
 	}
 	record := &pb.AgentRuleInodes{}
 	return p.service.registry.UpdateRecord(p.getInodesFileName(), record, func() {
-		record.Entries = slices.DeleteFunc(record.Entries, func(entry *inodeEntry) bool { return entry.EndGeneration != 0 && isDeleted[getKey(entry)] })
+		record.Entries = slices.DeleteFunc(record.Entries, func(entry *inodeEntry) bool {
+			return isDeleted[getKey(entry)] && entry.EndGeneration != 0 && entry.EndGeneration <= generationByPath[string(entry.Path)]
+		})
 	})
 }
 
@@ -121,36 +153,6 @@ func (s *Service) deleteTrackedInodes(collectionName string) {
 	s.trackedInodesMutex.Lock()
 	defer s.trackedInodesMutex.Unlock()
 	delete(s.trackedInodesByName, collectionName)
-}
-
-// beginScanObserver implements indexer.ScanObserver. It records the inodes that appear at restricted paths between two protects.
-func (s *Service) beginScanObserver(ctx context.Context, collection *pb.Collection) (observeChanges func([]statcache.Change), endScan func()) {
-	p := &Policy{service: s, collection: collection}
-	tracked, err := p.loadTrackedInodes()
-	var mutex sync.Mutex
-	isChanged := map[string]bool{}
-	observeChanges = func(changes []statcache.Change) {
-		for _, change := range changes {
-			if _, isTracked := tracked[change.Path]; isTracked && change.Record != nil {
-				mutex.Lock()
-				isChanged[change.Path] = true
-				mutex.Unlock()
-			}
-		}
-	}
-	return observeChanges, func() {
-		mutex.Lock()
-		paths := addAncestors(slices.Collect(maps.Keys(isChanged)))
-		mutex.Unlock()
-		ctx := context.WithoutCancel(ctx) // No later scan repeats the changes of an interrupted one.
-		observed := p.readInodes(ctx, paths)
-		if slices.ContainsFunc(paths, func(path string) bool { return observed[path] != nil && !isSameInode(tracked[path], observed[path]) }) {
-			err = p.recordInodes(ctx, nil, observed)
-		}
-		if err = errors.Join(err, p.recordCreatedDirectories(ctx)); err != nil {
-			s.runtime.Logger.Warn("the inodes of restricted paths were not recorded", "collection", collection.Name, "error", err)
-		}
-	}
 }
 
 // readInodes gives up after pathCheckTimeout without progress.

@@ -39,6 +39,8 @@ type Service struct {
 	trackedInodesMutex sync.Mutex
 	// trackedInodesByName caches the results of loadTrackedInodes.
 	trackedInodesByName map[string]observedInodes
+	// pruningRequestsByName has the arguments of requestPruning. trackedInodesMutex guards it.
+	pruningRequestsByName map[string]map[string]uint64
 	// creationsByName has a *creationTracker for each collection.
 	creationsByName sync.Map
 }
@@ -48,7 +50,7 @@ type Service struct {
 func NewService(reads *originals.Service, compactions *compactor.Service) *Service {
 	s := &Service{
 		registry: reads.Registry, indexer: reads.Indexer, originals: reads, compactor: compactions, runtime: reads.Registry.Runtime,
-		trackedInodesByName: map[string]observedInodes{}, memory: protect.NewMemoryBudget(),
+		trackedInodesByName: map[string]observedInodes{}, pruningRequestsByName: map[string]map[string]uint64{}, memory: protect.NewMemoryBudget(),
 	}
 	s.indexer.BeginScanObserver = s.beginScanObserver
 	s.indexer.ObserveDirectoryEvent = func(name string, event dataset.Event) { s.getCreationTracker(name).observeEvent(event) }
