@@ -111,6 +111,7 @@ type AuditRecord struct {
 	// Site authorized the read.
 	Site string
 	// IsUnconfirmed is set if the core of Site stopped before it had stored whether it served or refused the read.
+	// It is also set for a change that failed or timed out, and so may have had no effect, or a part of it.
 	IsUnconfirmed bool
 }
 

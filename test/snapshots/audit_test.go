@@ -15,8 +15,9 @@ func testRefusedReleaseIsNotAudited(c *collection) {
 	c.runCommand(3, "unprotect", c.name+":unsaved", "--undo")
 	c.runCommand(0, "unprotect", c.name+":released")
 	type record struct {
-		Action string
-		Paths  []string
+		Action      string
+		Paths       []string
+		Unconfirmed bool
 	}
 	var releases []record
 	for _, record := range simtest.DecodeLines[record](c.t, c.runCommand(0, "audit", c.name, "--json")) {
@@ -24,5 +25,5 @@ func testRefusedReleaseIsNotAudited(c *collection) {
 			releases = append(releases, record)
 		}
 	}
-	require.Equal(c.t, []record{{"unprotect", []string{"released"}}}, releases)
+	require.Equal(c.t, []record{{"unprotect", []string{"released"}, false}}, releases)
 }

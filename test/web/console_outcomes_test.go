@@ -145,6 +145,20 @@ func TestArchiveNamesTheTrueCauseOfItsFailure(t *testing.T) {
 	})
 }
 
+// An expected failure: see journal/bugs/s3-and-console/archive_gives_wrong_cause.md.
+func TestArchiveOffersTheOtherFilesBesideAnUnscannedEdit(t *testing.T) {
+	runStaleFormTest(t, func(f *staleFormFixture) {
+		archiveURL := f.openPage("/browse/study").getLink("Download all (.tar.gz)")
+		require.NoError(f.t, os.WriteFile(filepath.Join(f.root, "raw/a"), []byte("edited"), 0o600))
+		refusal := f.owner.openPage(f.t, http.StatusConflict, archiveURL).getText("")
+		// A background scan may have indexed the edit first.
+		if !strings.Contains(refusal, "Download the other files") {
+			require.Contains(f.t, refusal, "An original has been edited")
+			f.t.Skip("expected failure: only the index tells which originals have changed")
+		}
+	})
+}
+
 func TestSitesPageIsAsCurrentAsStatus(t *testing.T) {
 	runStaleFormTest(t, func(f *staleFormFixture) {
 		f.runCommand("protect", "data:")

@@ -59,7 +59,7 @@ type AuditRecord struct {
 	// to another user after a restore. Earlier releases logged none.
 	CollectionOwners map[string]string `protobuf:"bytes,115,rep,name=collection_owners,json=collectionOwners,proto3" json:"collection_owners,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// In a segment: the read was logged before its authorization. In an answer: its core has also stopped before it
-	// stored whether it served or refused the read.
+	// stored whether it served or refused the read. Or it is a change that failed or timed out after its record.
 	IsUnconfirmed bool `protobuf:"varint,116,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

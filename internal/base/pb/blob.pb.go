@@ -106,8 +106,10 @@ type StoredBlob struct {
 	RangeCount uint64 `protobuf:"varint,5,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
 	// It has had a copy that was read without a lease, so a project's new copy needs a read of its original.
 	HadUnstableCopy bool `protobuf:"varint,320,opt,name=had_unstable_copy,json=hadUnstableCopy,proto3" json:"had_unstable_copy,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From version 5: it has lost a copy while it had another, so its content may have been read under a path that is gone.
+	HadDuplicate  bool `protobuf:"varint,321,opt,name=had_duplicate,json=hadDuplicate,proto3" json:"had_duplicate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredBlob) Reset() {
@@ -178,6 +180,13 @@ func (x *StoredBlob) GetRangeCount() uint64 {
 func (x *StoredBlob) GetHadUnstableCopy() bool {
 	if x != nil {
 		return x.HadUnstableCopy
+	}
+	return false
+}
+
+func (x *StoredBlob) GetHadDuplicate() bool {
+	if x != nil {
+		return x.HadDuplicate
 	}
 	return false
 }
@@ -746,7 +755,7 @@ const file_fedstore_v1_blob_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\v2\x17.fedstore.v1.BlobRecordR\x06record\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x03 \x01(\x06R\tsessionId\x12\x15\n" +
-	"\x06key_id\x18\x04 \x01(\x04R\x05keyId\"\xcc\x01\n" +
+	"\x06key_id\x18\x04 \x01(\x04R\x05keyId\"\xf2\x01\n" +
 	"\n" +
 	"StoredBlob\x12%\n" +
 	"\x04blob\x18\x01 \x01(\v2\x11.fedstore.v1.BlobR\x04blob\x12\x12\n" +
@@ -756,7 +765,8 @@ const file_fedstore_v1_blob_proto_rawDesc = "" +
 	"copy_count\x18\x04 \x01(\x04R\tcopyCount\x12\x1f\n" +
 	"\vrange_count\x18\x05 \x01(\x04R\n" +
 	"rangeCount\x12+\n" +
-	"\x11had_unstable_copy\x18\xc0\x02 \x01(\bR\x0fhadUnstableCopy\"\xe3\x01\n" +
+	"\x11had_unstable_copy\x18\xc0\x02 \x01(\bR\x0fhadUnstableCopy\x12$\n" +
+	"\rhad_duplicate\x18\xc1\x02 \x01(\bR\fhadDuplicate\"\xe3\x01\n" +
 	"\x11LinkCopiesCommand\x12\x14\n" +
 	"\x05items\x18\x01 \x01(\fR\x05items\x12&\n" +
 	"\x0fretain_until_ns\x18\x02 \x01(\x03R\rretainUntilNs\x125\n" +

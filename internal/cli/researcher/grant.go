@@ -211,7 +211,7 @@ func (p *auditPrinter) printRecord(record client.AuditRecord) error {
 		subject = strings.TrimSpace(subject + " in project " + record.Name)
 	}
 	if record.IsUnconfirmed {
-		subject += " (unconfirmed: its core stopped, and may have refused it)"
+		subject += " (unconfirmed: it may have been refused, or have failed)"
 	}
 	text := fmt.Sprintf("%s  %-20s  %-14s  %s", record.Time.UTC().Format(time.RFC3339), cmp.Or(record.User, "-"), record.Action, subject)
 	if p.printedLines == nil || record.Time.Unix() != p.second {

@@ -14,4 +14,11 @@ deferred or refused, and a rejected link, prune or undo of a prune. A batch of l
 **What stays.** After a timeout or a crash the command may still be applied, so the record stays: omitting it would hide real changes. A `protect` that fails after some of its stripes or
 entries have been committed lists those, and so do `archive` and `retain` that fail.
 
+**Later: such a record is marked.** When the call fails, the core adds a line to the retractions, from which `audit` reports the record as unconfirmed. Retracting it and writing another
+would have given it the time of the timeout, after commands that followed it. The mark survives the segment's expiry, and earlier releases ignore the line. A `retain` whose checks fail, or that is rejected,
+is retracted. It costs one synced line for each failure. A crash before the outcome still leaves no mark: that needs a second synced line for every successful change, or the reads' time of decision, which a long change would hold back for all of them (`TestChangeWhoseCoreCrashedIsUnconfirmed`).
+
+`TestFailedChangeStaysUnconfirmedAfterARestartAndTheExpiryOfItsSegment` and the extended `TestAuditKeepsOnlyTheProtectsThatMayHaveTakenEffect` were seen to fail without the mark. No test makes an `archive`,
+a `retain` or a release fail midway. A run of successful commands on real processes had no mark.
+
 **Tests.** `TestSnapshots/audited-refusal` and `TestAuditKeepsOnlyTheProtectsThatMayHaveTakenEffect`. No test drives a stripe's refusal through to `audit`.

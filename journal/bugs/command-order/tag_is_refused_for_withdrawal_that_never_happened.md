@@ -7,7 +7,8 @@
 **Cause.** Each removal writes a withdrawal, whether or not a tag has its paths.
 
 **Fix.** Such a withdrawal counts only if a later addition or update overlaps its paths. Otherwise the new tag lacks them too,
-and the manifest hash decides. `access` has no items, so an update of a parent directory still counts as an addition.
+and the manifest hash decides. `access` has no items, so an update of a parent directory still counts as an addition
+(`TestDeletedTagReturnsAfterAnUpdateAboveARemovedFile`, an expected failure). Permitting that would serve a withdrawn file whenever the update had added it again.
 
 **Tests.** `TestDeletedTagReturnsAfterTheRemovalOfALaterFile`, and the script
 `tag_is_refused_for_withdrawal_that_never_happened.py`.

@@ -10,4 +10,4 @@ A snapshot's archive had the name of the current one.
 **Fix.** Both take it for unreadable, so the other files are offered. The console compares the project's version before it blames that. The other files of a
 project with an edited original are offered only after the next scan. A snapshot's file name has its ID.
 
-**Test.** `TestArchiveNamesTheTrueCauseOfItsFailure`.
+**Test.** `TestArchiveNamesTheTrueCauseOfItsFailure`, and the expected failure `TestArchiveOffersTheOtherFilesBesideAnUnscannedEdit`.

@@ -142,11 +142,11 @@ func (l *Log) Append(record *pb.AuditRecord) error {
 	return err
 }
 
-// AppendRetractable is Append for a change that may be refused. The caller then calls retract, which removes the record from all scans.
-func (l *Log) AppendRetractable(record *pb.AuditRecord) (retract func(), _ error) {
+// AppendRetractable is Append for a change that may be refused. The caller may later call Retract or MarkUnconfirmed.
+func (l *Log) AppendRetractable(record *pb.AuditRecord) (*Provisional, error) {
 	added := l.addToBatch(record)
 	added.storeRecord()
-	return added.Retract, added.Confirm()
+	return added, added.Confirm()
 }
 
 // addToBatch sets the time of record, and hides it before any scan can find it.

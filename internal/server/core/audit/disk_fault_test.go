@@ -112,6 +112,20 @@ func TestRetentionKeepsTheRecordsOfChanges(t *testing.T) {
 	}
 }
 
+// An expected failure: see journal/bugs/audit/audit_lists_refused_changes.md.
+func TestChangeWhoseCoreCrashedIsUnconfirmed(t *testing.T) {
+	directories, state := []string{t.TempDir()}, statedir.New(t.TempDir())
+	_, err := openLogWithState(t, directories, state).AppendRetractable(&pb.AuditRecord{User: "owner", Action: "unprotect"})
+	require.NoError(t, err)
+	var isUnconfirmed []bool
+	require.NoError(t, openLogWithState(t, directories, state).Scan(0, func(record *pb.AuditRecord) error {
+		isUnconfirmed = append(isUnconfirmed, record.IsUnconfirmed)
+		return nil
+	}))
+	require.Equal(t, []bool{false}, isUnconfirmed, "the expected failure is absent; update the known issues")
+	t.Skip("expected failure: the log does not store that a change has succeeded")
+}
+
 func TestReadWithoutAStoredDecisionIsUnconfirmedAfterACrash(t *testing.T) {
 	directories, state := []string{t.TempDir()}, statedir.New(t.TempDir())
 	crashed := openLogWithState(t, directories, state)

@@ -17,6 +17,8 @@ const (
 	// on the disks are independent. If all are lost, the log shows reads that were refused, but omits none.
 	retractionDirectory = "audit-retractions"
 	dayLayout           = "20060102"
+	// unconfirmedPrefix begins the line of a record that MarkUnconfirmed has marked. Earlier releases ignore such a line.
+	unconfirmedPrefix = "unconfirmed "
 )
 
 // Provisional is the record of a read that is not authorized yet. Its sync and its report to another site overlap the
@@ -86,6 +88,14 @@ func (p *Provisional) Retract() {
 	hidden.isRetractionSaved[p.record.TimeNs] = true
 	if hidden.scanCount == 0 {
 		delete(hidden.isRetractionSaved, p.record.TimeNs)
+	}
+}
+
+// MarkUnconfirmed makes later scans report the record, which AppendRetractable has stored, with IsUnconfirmed.
+func (p *Provisional) MarkUnconfirmed() {
+	copyCount, err := p.log.retractions.AppendLine(getDay(p.record), unconfirmedPrefix+getRecordID(p.batch.segmentNanos, p.record))
+	if copyCount == 0 {
+		p.log.logger.Warn("the audit log will not show a failed change as unconfirmed", "user", p.record.User, "error", err)
 	}
 }
 
@@ -181,6 +191,11 @@ func (f *retractionFilter) isOmitted(segmentNanos int64, record *pb.AuditRecord)
 	}
 	isOfThisProcess := segmentNanos > f.log.inheritedSegmentNanos
 	return isOfThisProcess && f.log.hidden.isHidden(record.TimeNs) || len(f.recordIDs) > 0 && f.recordIDs[getRecordID(segmentNanos, record)]
+}
+
+// isMarkedUnconfirmed follows isOmitted for the same record.
+func (f *retractionFilter) isMarkedUnconfirmed(segmentNanos int64, record *pb.AuditRecord) bool {
+	return len(f.recordIDs) > 0 && isChange(record) && f.recordIDs[unconfirmedPrefix+getRecordID(segmentNanos, record)]
 }
 
 func (f *retractionFilter) loadFile(file mirrorlog.File) {

@@ -90,6 +90,7 @@ func (l *Log) saveChangeRecords(expired segment) error {
 	var encodeErr error
 	readErr := expired.readRecords(func(record *pb.AuditRecord) bool {
 		if isChange(record) && !retractions.isOmitted(expired.firstNanos, record) {
+			record.IsUnconfirmed = retractions.isMarkedUnconfirmed(expired.firstNanos, record)
 			data, encodeErr = appendRecord(data, record)
 		}
 		return encodeErr == nil

@@ -68,3 +68,41 @@ func TestErrorOfAMovedSegmentNamesAWorkingSince(t *testing.T) {
 	_, err = scanUsers(log, now.Add(time.Second).UnixNano())
 	require.NoError(t, err)
 }
+
+func TestFailedChangeStaysUnconfirmedAfterARestartAndTheExpiryOfItsSegment(t *testing.T) {
+	directories, state := []string{t.TempDir(), t.TempDir()}, statedir.New(t.TempDir())
+	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	openLog := func() *Log {
+		log := Open(directories, nil, state, slog.New(slog.DiscardHandler))
+		t.Cleanup(log.Close)
+		log.SetClock(func() int64 { return now.UnixNano() })
+		log.SetRetention(24 * time.Hour)
+		return log
+	}
+	requireMarks := func(log *Log) {
+		isUnconfirmed := map[string]bool{}
+		_ = log.Scan(0, func(record *pb.AuditRecord) error { // It reports the expiry.
+			if isChange(record) {
+				isUnconfirmed[record.User] = record.IsUnconfirmed
+			}
+			return nil
+		})
+		require.Equal(t, map[string]bool{"committed": false, "failed": true}, isUnconfirmed)
+	}
+	log := openLog()
+	require.NoError(t, log.Append(&pb.AuditRecord{User: "committed", Action: "protect"}))
+	failed, err := log.AppendRetractable(&pb.AuditRecord{User: "failed", Action: "protect"})
+	require.NoError(t, err)
+	failed.MarkUnconfirmed()
+	requireMarks(log)
+	log.Close()
+
+	log = openLog()
+	requireMarks(log)
+	now = now.AddDate(0, 0, 5)
+	appendUsers(t, log, "later")
+	now = now.AddDate(0, 0, 5)
+	require.NoError(t, log.RemoveExpiredSegments())
+	require.Empty(t, log.retractions.ListFiles())
+	requireMarks(log)
+}

@@ -102,8 +102,10 @@ func (l *Log) Scan(sinceNanos int64, visit func(*pb.AuditRecord) error) error {
 		}
 		visitRecord := func(record *pb.AuditRecord) bool {
 			if record.TimeNs >= sinceNanos && !retractions.isOmitted(segment.firstNanos, record) {
-				record.IsUnconfirmed = record.IsUnconfirmed && segment.firstNanos <= l.inheritedSegmentNanos &&
-					record.TimeNs >= decidedBeforeNanos[segment.Name]
+				isUndecided := segment.firstNanos <= l.inheritedSegmentNanos && record.TimeNs >= decidedBeforeNanos[segment.Name]
+				// A change has the flag only in changeDirectory, which outlives the retractions.
+				record.IsUnconfirmed = record.IsUnconfirmed && (isUndecided || len(segment.Copies) == 0) ||
+					retractions.isMarkedUnconfirmed(segment.firstNanos, record)
 				visitErr = visit(record)
 			}
 			return visitErr == nil

@@ -138,7 +138,7 @@ func describeAction(action string) string {
 // addRecord takes records in time order. It drops those of one time together, so that pages divide at a time.
 func (v *activityView) addRecord(record client.AuditRecord) {
 	if record.IsUnconfirmed {
-		record.Action = describeAction(record.Action) + " (may have been refused)"
+		record.Action = describeAction(record.Action) + " (may have been refused, or have failed)"
 	}
 	if len(record.Paths) > maxShownPathCount {
 		record.OmittedPathCount += uint64(len(record.Paths) - maxShownPathCount)

@@ -76,6 +76,18 @@ func TestDeletedTagReturnsAfterTheRemovalOfALaterFile(t *testing.T) {
 	f.requireCode(errcode.OK, owner, "study", f.newTagCommand("v1"))
 }
 
+// An expected failure: see journal/bugs/command-order/tag_is_refused_for_withdrawal_that_never_happened.md.
+func TestDeletedTagReturnsAfterAnUpdateAboveARemovedFile(t *testing.T) {
+	f := newVersion5Fixture(t)
+	f.requireCode(errcode.OK, owner, "study", f.newTagCommand("v1"))
+	f.addItem("data/directory/draft")
+	f.requireCode(errcode.OK, owner, "study", newRemoval("data", "directory/draft"))
+	f.addItem("data/directory")
+	f.requireCode(errcode.OK, owner, "study", &pb.SharingCommand{Command: &pb.SharingCommand_DeleteTag{DeleteTag: "v1"}})
+	f.requireCode(errcode.Conflict, owner, "study", f.newTagCommand("v1"))
+	t.Skip("expected failure: the manifest hash is unchanged, but access cannot tell that the first tag lacked the removed file")
+}
+
 // scanCounter counts the range reads of a transaction.
 type scanCounter struct {
 	kv.Writer

@@ -239,6 +239,7 @@ func (w *blobWriter) createBlob(stripe *pb.Stripe, item *pb.PackItem, plan *blob
 	}}
 	if plan.existing != nil {
 		created.CopyCount, created.HadUnstableCopy = plan.existing.CopyCount, plan.existing.HadUnstableCopy
+		created.HadDuplicate = plan.existing.HadDuplicate
 		if err := w.removeRanges(plan.existing); err != nil {
 			return nil, err
 		}

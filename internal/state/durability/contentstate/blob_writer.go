@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 )
 
@@ -73,6 +74,7 @@ func (w *blobWriter) detachCopy(durableCopy *pb.DurableCopy) error {
 		return fmt.Errorf("the blob of %q in collection %d is absent", file.Path, file.CollectionId)
 	}
 	blob.CopyCount--
+	blob.HadDuplicate = blob.HadDuplicate || blob.CopyCount > 0 && w.Entry.Version >= version.V5
 	w.markChanged(blob)
 	return w.savePathTraces(blob, file.Path)
 }

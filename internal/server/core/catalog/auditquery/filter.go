@@ -62,7 +62,7 @@ type auditFilter struct {
 	pathsByHash          map[blobID][][]byte
 	deletedPathsByStripe map[uint64][][]byte
 	hasOmittedPaths      bool
-	// mayHaveDuplicate is set for a collection if content within path may have a copy outside it.
+	// mayHaveDuplicate is set for a collection if content within path may have, or have had, a copy outside it.
 	mayHaveDuplicate bool
 	// findUnsavedDuplicate is set for a path of a collection. It scans the collection on its first call.
 	findUnsavedDuplicate func() (bool, error)
@@ -205,12 +205,12 @@ func (f *auditFilter) loadHashes(ctx context.Context, name string) error {
 	return err
 }
 
-// hasFurtherCopy reports whether a blob of f.pathsByHash has more copies than copyCounts has for it.
+// hasFurtherCopy reports whether a blob of f.pathsByHash has more copies than copyCounts has for it, or has lost one of several.
 func (f *auditFilter) hasFurtherCopy(copyCounts map[blobID]uint64) (bool, error) {
 	manifests := f.Replica.GetReader(raftgroup.Durability)
 	for id := range f.pathsByHash {
 		blob, err := contentstate.GetBlob(manifests, id.collectionID, []byte(id.hash))
-		if err != nil || blob != nil && blob.CopyCount > copyCounts[id] {
+		if err != nil || blob != nil && (blob.CopyCount > copyCounts[id] || blob.HadDuplicate) {
 			return err == nil, err
 		}
 	}

@@ -153,6 +153,32 @@ func TestAuditKeepsTheSeedOfADeletedStripeForADuplicateOutsideTheProject(t *test
 	}
 }
 
+func TestAuditKeepsTheSeedOfADeletedStripeOnceAFormerNameIsReleased(t *testing.T) {
+	f := catalogtest.NewFixture(t)
+	id := f.RegisterCollection("data")
+	former, renamed, private := catalogtest.NewFile(id, "former", 1), catalogtest.NewFile(id, "renamed", 1), catalogtest.NewFile(id, "private", 2)
+	f.PublishFiles(former, renamed, private)
+	deletedStripeID := f.SaveBlobs(former, private) + 1000
+	f.LinkCopy(renamed)
+	f.ShareFiles("study", "data/former")
+	require.NoError(t, f.Core.AuditLog.Append(&pb.AuditRecord{
+		User: "reader", Action: "read-keys", StripeIds: []uint64{deletedStripeID}, Name: "study", IsProject: true, Site: "site01",
+		Paths: [][]byte{[]byte("data")},
+	}))
+	f.DeleteFile(id, "former")
+	for _, action := range []pb.CopyAction{pb.CopyAction_COPY_ACTION_RELEASE, pb.CopyAction_COPY_ACTION_DELETE} {
+		update := &pb.UpdateCopiesCommand{Action: action, Files: []*pb.FileVersion{former}, RetentionPeriodNs: 1}
+		_, err := f.Stripes.Execute(&pb.DurabilityCommand{Command: &pb.DurabilityCommand_UpdateCopies{UpdateCopies: update}})
+		require.NoError(t, err)
+	}
+	durableCopy, err := contentstate.GetCopy(f.Stripes.Reader, id, former.Path, former.Hash)
+	require.NoError(t, err)
+	require.Nil(t, durableCopy)
+	for path, expected := range map[string]bool{"former": true, "renamed": true, "private": false} {
+		require.Equal(t, expected, isUserReported(t, f, &pb.ReadAuditRequest{Name: "data", Path: []byte(path)}, "reader"), path)
+	}
+}
+
 func isUserReported(t *testing.T, f *catalogtest.Fixture, request *pb.ReadAuditRequest, user string) (isReported bool) {
 	pages, err := f.ConnectClients(catalogtest.Alice).ReadAudit(f.Ctx, request)
 	require.NoError(t, err)

@@ -36,10 +36,11 @@ func (s *Service) HoldArchive(request *pb.ArchiveRequest, stream progressStream)
 			"finish the upgrade, or archive a path that has them")
 	}
 	// The record comes first, because a hold takes effect even if its caller has left.
-	if err := s.callers.RecordChange(collection.Owner, "archive", collection, listSubtrees(request)); err != nil {
+	change, err := s.callers.BeginChange(collection.Owner, "archive", collection, listSubtrees(request))
+	if err != nil {
 		return err
 	}
-	return s.newPagePipeline(collection, request, stream).runPages(func(r *pageReader, start []byte, progress *pb.ArchiveProgress) (pageFinisher, error) {
+	err = s.newPagePipeline(collection, request, stream).runPages(func(r *pageReader, start []byte, progress *pb.ArchiveProgress) (pageFinisher, error) {
 		files, err := r.listSelectedFiles(start, progress)
 		if err != nil {
 			return nil, err
@@ -60,6 +61,7 @@ func (s *Service) HoldArchive(request *pb.ArchiveRequest, stream progressStream)
 			return nil
 		}, err
 	})
+	return change.MarkIfFailed(err)
 }
 
 // listAncestors returns the snapshot's entries of the directories above files.

@@ -54,16 +54,17 @@ func (s *Service) UpdateCopies(request *pb.UpdateCopiesRequest, stream grpc.Serv
 	if err != nil {
 		return err
 	}
+	retractable := change
 	for range local.MaxPlanAttempts {
-		if err = s.updateAllCopies(ctx, collection, request, change, stream.Send); errcode.Get(err) != errcode.Conflict {
-			return err
+		if err = s.updateAllCopies(ctx, collection, request, retractable, stream.Send); errcode.Get(err) != errcode.Conflict {
+			return change.MarkIfFailed(err)
 		}
-		change = nil // That attempt may have had an effect.
+		retractable = nil // That attempt may have had an effect.
 		if err := s.replica.WaitLinearizable(ctx, raftgroup.Durability); err != nil {
-			return err
+			return change.MarkIfFailed(err)
 		}
 	}
-	return errcode.New(errcode.Unavailable, "%v", err)
+	return change.MarkIfFailed(errcode.New(errcode.Unavailable, "%v", err))
 }
 
 // releaseParts drops the parts of the interrupted uploads that request releases, and reports whether there were any.

@@ -33,10 +33,11 @@ func (s *Service) getStage(request *pb.CommitSnapshotRequest) (*pb.SnapshotStage
 func hasEntries(stage *pb.SnapshotStage) bool { return stage.GetSweepDueNs() != 0 }
 
 // prepareCommit waits until the stage's entries, if it has any, would survive the promised failure. Its checks share one
-// round trip, unless the local replica proves to have lacked the entries or a disk.
+// round trip, unless the local replica proves to have lacked the entries or a disk. It returns the record of the stage's
+// retention, if it has written one, also with an error.
 func (s *Service) prepareCommit(
 	ctx context.Context, check callers.AgentCheck, request *pb.CommitSnapshotRequest, send func(*pb.CommitSnapshotProgress) error,
-) error {
+) (retention *callers.Change, _ error) {
 	waitForCatchUp := s.callers.StartCatchUp(ctx, check)
 	stage, err := s.getStage(request)
 	if err == nil && !hasEntries(stage) {
@@ -45,24 +46,21 @@ func (s *Service) prepareCommit(
 		}
 	}
 	if err != nil || !hasEntries(stage) && stage.GetRetainUntilNs() == 0 {
+		return nil, err
+	}
+	checkTolerance := func(ctx context.Context) (err error) {
+		if err = s.health.WaitForLossToleranceAfter(ctx, waitForCatchUp); err == nil && stage.GetRetainUntilNs() != 0 {
+			retention, err = s.callers.BeginChange(check.Collection.Owner, "retain", check.Collection, [][]byte{stage.Path})
+		}
 		return err
 	}
-	checkTolerance := func(ctx context.Context) error { return s.waitForTolerance(ctx, check, stage, waitForCatchUp) }
-	if !hasEntries(stage) {
-		return checkTolerance(ctx)
+	if hasEntries(stage) {
+		checkHolders := func(ctx context.Context) error { return s.waitForClaimHolders(ctx, request, send, waitForCatchUp) }
+		err = health.RunChecks(ctx, checkHolders, checkTolerance)
+	} else {
+		err = checkTolerance(ctx)
 	}
-	checkHolders := func(ctx context.Context) error { return s.waitForClaimHolders(ctx, request, send, waitForCatchUp) }
-	return health.RunChecks(ctx, checkHolders, checkTolerance)
-}
-
-// waitForTolerance also records the retention of stage.
-func (s *Service) waitForTolerance(
-	ctx context.Context, check callers.AgentCheck, stage *pb.SnapshotStage, waitForCatchUp func() error,
-) error {
-	if err := s.health.WaitForLossToleranceAfter(ctx, waitForCatchUp); err != nil || stage.GetRetainUntilNs() == 0 {
-		return err
-	}
-	return s.callers.RecordChange(check.Collection.Owner, "retain", check.Collection, [][]byte{stage.Path})
+	return retention, err
 }
 
 // prepareEarlyCommit is prepareCommit and countDegradedClaims for a stage whose last stripes are being committed. Their
@@ -83,7 +81,7 @@ func (s *Service) prepareEarlyCommit(ctx context.Context, check callers.AgentChe
 	}
 	err = health.RunChecks(ctx,
 		func(ctx context.Context) error { return s.health.VerifyAllStores(ctx, checked) },
-		func(ctx context.Context) error { return s.waitForTolerance(ctx, check, stage, waitForCatchUp) },
+		func(ctx context.Context) error { return s.health.WaitForLossToleranceAfter(ctx, waitForCatchUp) },
 		func(ctx context.Context) error {
 			return s.replica.WaitForStripeCommits(ctx, request.CommittingStripeIds)
 		})

@@ -63,23 +63,36 @@ func (s *Service) CommitSnapshot(
 		}
 		return errCommitDeferred
 	}
-	if err := s.prepareCommit(ctx, check, request, stream.Send); err != nil {
-		return err
-	}
-	degraded, err := s.countDegradedClaims(request, stream.Send)
+	retention, err := s.prepareCommit(ctx, check, request, stream.Send)
 	if err == nil {
-		degraded, err = s.addUnclaimedUploads(request, stream.Send, degraded)
+		err = s.commitPreparedStage(ctx, check, request, func(progress *pb.CommitSnapshotProgress) error {
+			if progress.IsAborted {
+				retention.MarkUnconfirmed()
+			}
+			return stream.Send(progress)
+		})
+	}
+	return retention.MarkIfFailed(err)
+}
+
+// commitPreparedStage follows prepareCommit.
+func (s *Service) commitPreparedStage(
+	ctx context.Context, check callers.AgentCheck, request *pb.CommitSnapshotRequest, send func(*pb.CommitSnapshotProgress) error,
+) error {
+	degraded, err := s.countDegradedClaims(request, send)
+	if err == nil {
+		degraded, err = s.addUnclaimedUploads(request, send, degraded)
 	}
 	if err != nil {
 		return err
 	} else if degraded != nil {
-		return stream.Send(&pb.CommitSnapshotProgress{IsAborted: true, Degraded: degraded})
+		return send(&pb.CommitSnapshotProgress{IsAborted: true, Degraded: degraded})
 	}
 	for range local.MaxPlanAttempts {
-		if isFinished, err := s.proposeCommit(ctx, check, request, stream.Send); err != nil || isFinished {
+		if isFinished, err := s.proposeCommit(ctx, check, request, send); err != nil || isFinished {
 			return err
 		}
-		if err := s.stageMissingEntries(ctx, request, stream.Send); err != nil {
+		if err := s.stageMissingEntries(ctx, request, send); err != nil {
 			return err
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/content"
 	"github.com/fedstore/fedstore/internal/server/core/archived"
+	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
 	"github.com/fedstore/fedstore/internal/server/core/jobstatus"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
@@ -218,7 +219,8 @@ func (s *Service) proposeStaging(ctx context.Context, collectionID uint64, entri
 }
 
 // proposePage also asks the agent for the files whose copies have gone since they were read.
-func (d *scanDiff) proposePage(ctx context.Context, page *diffPage) error {
+func (d *scanDiff) proposePage(ctx context.Context, page *diffPage) (err error) {
+	var change *callers.Change
 	if len(page.savedFiles) > 0 {
 		if err := d.prepareReuse(); err != nil {
 			return err
@@ -229,7 +231,7 @@ func (d *scanDiff) proposePage(ctx context.Context, page *diffPage) error {
 		for _, entryIndex := range slices.Sorted(maps.Keys(page.savedFiles)) {
 			paths = append(paths, page.savedFiles[entryIndex].Path)
 		}
-		if err := d.callers.RecordChange(d.collection.Owner, "protect", d.collection, paths); err != nil {
+		if change, err = d.callers.BeginChange(d.collection.Owner, "protect", d.collection, paths); err != nil {
 			return err
 		}
 	}
@@ -238,9 +240,10 @@ func (d *scanDiff) proposePage(ctx context.Context, page *diffPage) error {
 		SkipsLinks: len(page.savedFiles) == 0 && d.replica.GetVersion(raftgroup.Durability) >= version.V4,
 	})
 	if err != nil {
-		return err
+		return change.MarkIfFailed(err)
 	}
 	if result.IsAborted {
+		change.MarkUnconfirmed()
 		d.isAborted.Store(true)
 	}
 	progress := &pb.StageScanProgress{}

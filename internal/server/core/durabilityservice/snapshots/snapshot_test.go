@@ -23,7 +23,8 @@ func TestLaggingCoreDoesNotTakeAStageForEmpty(t *testing.T) {
 	prepareCommit := func(ctx context.Context) error {
 		check := callers.AgentCheck{Collection: collection, Confirm: func() error { return nil }}
 		request := &pb.CommitSnapshotRequest{CollectionId: collection.Id, StageId: stageID}
-		return f.prepareCommit(ctx, check, request, func(*pb.CommitSnapshotProgress) error { return nil })
+		_, err := f.prepareCommit(ctx, check, request, func(*pb.CommitSnapshotProgress) error { return nil })
+		return err
 	}
 	require.NoError(t, prepareCommit(f.GetContext()), "an empty stage saves nothing")
 

@@ -33,8 +33,8 @@ func TestAuditKeepsOnlyTheProtectsThatMayHaveTakenEffect(t *testing.T) {
 
 	var actual []string
 	require.NoError(t, f.AuditLog.Scan(0, func(record *pb.AuditRecord) error {
-		actual = append(actual, fmt.Sprintf("%s", record.Paths))
+		actual = append(actual, fmt.Sprintf("%s %t", record.Paths, record.IsUnconfirmed))
 		return nil
 	}))
-	require.ElementsMatch(t, []string{"[committed]", "[unanswered]", "[canceled]", "[linked]"}, actual)
+	require.ElementsMatch(t, []string{"[committed] false", "[unanswered] true", "[canceled] true", "[linked] false"}, actual)
 }

@@ -41,14 +41,17 @@ func (s *Service) ExtendRetention(
 			Type: file.Type, Mode: file.Mode, MtimeNs: file.MtimeNs,
 		})
 	}
-	if err := s.prepareRetention(ctx, check, command, paths); err != nil {
+	change, err := s.prepareRetention(ctx, check, command, paths)
+	if err != nil {
 		return nil, err
 	}
 	result, logIndex, err := s.replica.ProposeCommand(ctx, local.NewUpdateCopiesCommand(command))
 	if err != nil {
+		change.RetractIfRejected(err)
 		return nil, err
 	}
 	if absent := result.AbsentIndexes; len(absent) > 0 && !command.VerifiesCopies {
+		change.MarkUnconfirmed()
 		return nil, errcode.New(errcode.Unavailable, "the copy of %q was deleted during the protect", paths[absent[0]])
 	}
 	if err := s.replica.WaitApplied(ctx, raftgroup.Durability, logIndex); err != nil {
@@ -64,13 +67,16 @@ func (s *Service) ExtendRetention(
 // prepareRetention runs the checks of command, and records it, in one round trip.
 func (s *Service) prepareRetention(
 	ctx context.Context, check callers.AgentCheck, command *pb.UpdateCopiesCommand, paths [][]byte,
-) error {
+) (*callers.Change, error) {
 	waitForCatchUp := s.callers.StartCatchUp(ctx, check)
-	record := startRecord(s.health.CheckWriteKey() == nil && command.RetainUntilNs == 0, func() error {
+	var change *callers.Change
+	isLikely := s.health.CheckWriteKey() == nil && command.RetainUntilNs == 0
+	record := startRecord(isLikely, func() (err error) {
 		if command.VerifiesCopies && command.RetainUntilNs == 0 {
 			return nil
 		}
-		return s.callers.RecordChange(check.Collection.Owner, "retain", check.Collection, paths)
+		change, err = s.callers.BeginChange(check.Collection.Owner, "retain", check.Collection, paths)
+		return err
 	})
 	checkHolders := func(ctx context.Context) error {
 		if !command.VerifiesCopies {
@@ -85,9 +91,13 @@ func (s *Service) prepareRetention(
 		return s.health.WaitForLossToleranceAfter(ctx, waitForCatchUp)
 	}
 	if err := health.RunChecks(ctx, checkTolerance, checkHolders); err != nil {
-		return err
+		if isLikely && record() == nil {
+			change.Retract()
+		}
+		return nil, err
 	}
-	return record()
+	err := record()
+	return change, err
 }
 
 // newUnsavedCopyScanner scans those copies of files, which belong to one collection, that are not saved yet.
