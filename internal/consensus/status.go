@@ -25,6 +25,8 @@ type GroupStatus struct {
 	Voters, Learners []string
 	// ErasedVoters are the Voters whose core has since started with an empty disk, and so cannot vote.
 	ErasedVoters []string
+	// OutgoingVoters and ErasedOutgoingVoters are the same for the previous voter set, while IsChanging is true.
+	OutgoingVoters, ErasedOutgoingVoters []string
 	// IsVoting states that this node, under its current Raft ID, is a voter, and that IsChanging is false.
 	IsVoting bool
 	// IsChanging states that a change of voters is in progress, which needs both majorities.
@@ -189,6 +191,11 @@ func (n *Node) GetStatus(group raftgroup.ID) GroupStatus {
 	}
 	result.IsVoting = !result.IsChanging && slices.Contains(membership.GetVoterSet().GetVoters(), n.store.RaftID)
 	result.ErasedVoters = n.getSiteNames(slices.DeleteFunc(slices.Clone(membership.GetVoterSet().GetVoters()), n.mayBeCurrent))
+	if result.IsChanging {
+		outgoingIDs := membership.GetVoterSet().GetOutgoingVoters()
+		result.OutgoingVoters = n.getSiteNames(outgoingIDs)
+		result.ErasedOutgoingVoters = n.getSiteNames(slices.DeleteFunc(slices.Clone(outgoingIDs), n.mayBeCurrent))
+	}
 	if status.LeaderID != 0 {
 		result.Leader = n.getSiteName(protocol.GetSiteID(status.LeaderID))
 	}

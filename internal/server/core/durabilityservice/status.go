@@ -92,7 +92,9 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 		if groupID == 0 {
 			status.Voters = slices.Sorted(slices.Values(group.Voters))
 		}
-		status.Voters = slices.DeleteFunc(status.Voters, func(site string) bool { return !slices.Contains(group.Voters, site) })
+		status.Voters = slices.DeleteFunc(status.Voters, func(site string) bool {
+			return !slices.Contains(group.Voters, site) || group.IsChanging && !slices.Contains(group.OutgoingVoters, site)
+		})
 		if group.Leader != "" {
 			status.Leaders[group.Leader]++
 		}
@@ -120,12 +122,22 @@ func (s *service) getStatus(ctx context.Context, writerSite string) (*pb.Federat
 	return status, nil
 }
 
-// getVoterMargin returns the number of further site losses that leave group, which has a majority now, with one.
+// getVoterMargin returns the number of further site losses that leave group, which has a majority now, with one. During
+// a change of voters it needs a majority of the outgoing voters too.
 func getVoterMargin(group consensus.GroupStatus, sites []*pb.SiteStatus, stalledSites []string) int {
-	margin := len(group.Voters) - (len(group.Voters)/2 + 1)
+	margin := getMajorityMargin(group.Voters, sites, slices.Concat(group.ErasedVoters, stalledSites))
+	if group.IsChanging {
+		margin = min(margin, getMajorityMargin(group.OutgoingVoters, sites, slices.Concat(group.ErasedOutgoingVoters, stalledSites)))
+	}
+	return margin
+}
+
+// getMajorityMargin returns by how many the voters that are online and not in unusableSites exceed a majority of voters.
+func getMajorityMargin(voters []string, sites []*pb.SiteStatus, unusableSites []string) int {
+	margin := len(voters) - (len(voters)/2 + 1)
 	for _, site := range sites {
-		canVote := placement.IsOnline(site.State) && !slices.Contains(group.ErasedVoters, site.Name) && !slices.Contains(stalledSites, site.Name)
-		if slices.Contains(group.Voters, site.Name) && !canVote {
+		canVote := placement.IsOnline(site.State) && !slices.Contains(unusableSites, site.Name)
+		if slices.Contains(voters, site.Name) && !canVote {
 			margin--
 		}
 	}
