@@ -25,7 +25,7 @@ var unorderedMethods = map[string]string{
 		GetSnapshotProgress ListRegionRules WatchLog RaiseLogSizes GetLogSizes StreamServingProjects
 		GetCachedDirectory GetReplicaExtract GetNewestBackup ListRestoreSources ReadSourceGroup ListStoredStripes CheckHistory CheckKeptGroup
 		CheckPlacedFragment CheckDisks SaveManifestCopy GetManifestCopy GetRepairManifest ResolveLinkChain ResolvePinnedLink
-		ListEndorsements OfferDirectory ReadLinkTargets ListStoreOutages`,
+		ListEndorsements OfferDirectory ReadLinkTargets ListStoreOutages GetClockHistory`,
 	"it reads grants, descriptions or guests": `ListGroups GetGrants ListOwnedNames AuthorizeManager GetDescription
 		SearchProjects AuthenticateGuest GetWebEndpoint`,
 	"it reports on stored data, and logs at most what the state implies": `GetTotals CheckArchive BackUpArchive

@@ -141,6 +141,7 @@ func registerService(
 	runtime.AddWarnings(s.listExpulsionWarnings)
 	runtime.AddWarnings(s.repair.ListSchedulerWarnings)
 	monitor.Register(runtime)
+	s.retention.Register(runtime)
 	pb.RegisterArchivesServer(runtime.Server, archives.NewService(runtime, replica, authorizer, monitor, requester))
 	jobs.Register(runtime, replica, authorizer)
 	uploads.Register(runtime, consensusNode, authorizer)

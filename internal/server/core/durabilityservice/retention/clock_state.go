@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"time"
 
+	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
 )
 
@@ -18,10 +19,24 @@ const (
 	clockSaveInterval = minClockStep / 2
 )
 
-// savedClockSample is a clockSample in the state file.
-type savedClockSample struct {
-	Offset  time.Duration `json:"offset_ns"`
-	Elapsed time.Duration `json:"elapsed_ns"`
+// encodeSamples returns the samples of h, whose JSON encoding is the state file.
+func (h *clockHistory) encodeSamples() (samples []*pb.ClockSample) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, sample := range h.samples {
+		samples = append(samples, &pb.ClockSample{OffsetNs: int64(sample.offset), ElapsedNs: int64(sample.elapsed)})
+	}
+	return samples
+}
+
+// continueSamples continues samples as if the last had been taken at now. It precedes every measurement.
+func (h *clockHistory) continueSamples(samples []*pb.ClockSample, now time.Time) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, sample := range samples {
+		h.samples = append(h.samples, clockSample{time.Duration(sample.GetOffsetNs()), time.Duration(sample.GetElapsedNs())})
+		h.startTime = now.Add(-time.Duration(sample.GetElapsedNs()))
+	}
 }
 
 func (s *Service) runClockSaves(ctx context.Context) {
@@ -33,12 +48,7 @@ func (s *Service) runClockSaves(ctx context.Context) {
 }
 
 func (s *Service) saveClockHistory() error {
-	var saved []savedClockSample
-	s.clockHistory.mutex.Lock()
-	for _, sample := range s.clockHistory.samples {
-		saved = append(saved, savedClockSample{sample.offset, sample.elapsed})
-	}
-	s.clockHistory.mutex.Unlock()
+	saved := s.clockHistory.encodeSamples()
 	encoded, err := json.Marshal(saved)
 	if err != nil || len(saved) == 0 {
 		return err
@@ -46,21 +56,18 @@ func (s *Service) saveClockHistory() error {
 	return s.state.Write(clockStateName, encoded)
 }
 
-// loadClockHistory continues the saved history as if its last sample had been taken at now. It precedes every measurement.
+// loadClockHistory continues the saved history at now.
 func (s *Service) loadClockHistory(now time.Time) {
-	var saved []savedClockSample
+	var saved []*pb.ClockSample
 	encoded, err := s.state.Read(clockStateName)
 	if err == nil {
 		err = json.Unmarshal(encoded, &saved)
 	}
 	if err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
-			s.logger.Warn("the clock history is unreadable; earlier steps of the clocks delay no deletion", "error", err)
+			s.logger.Warn("the clock history is unreadable; that of a voter replaces it", "error", err)
 		}
 		return
 	}
-	for _, sample := range saved {
-		s.clockHistory.samples = append(s.clockHistory.samples, clockSample{sample.Offset, sample.Elapsed})
-		s.clockHistory.startTime = now.Add(-sample.Elapsed)
-	}
+	s.clockHistory.continueSamples(saved, now)
 }

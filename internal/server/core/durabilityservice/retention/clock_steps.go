@@ -55,6 +55,9 @@ func (h *clockHistory) measureStep(voterNanos int64, now time.Time, retentionPer
 
 // getDeletionTimes returns the voters' time, and the time up to which deletions are due.
 func (s *Service) getDeletionTimes() (nowNanos, dueNanos int64) {
+	if s.isAwaitingClockHistory.Load() {
+		return s.replica.GetUnixNanos(), 0
+	}
 	isKnown := s.replica.GetVoterTime().Lower != 0 // Otherwise the time is only that of this machine.
 	if nowNanos = s.replica.GetUnixNanos(); !isKnown {
 		return nowNanos, nowNanos

@@ -1,10 +1,15 @@
 package retention
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fedstore/fedstore/internal/base/pb"
+	"github.com/fedstore/fedstore/internal/base/principal"
 )
 
 func TestClockStepCountsForOneRetentionPeriod(t *testing.T) {
@@ -74,8 +79,58 @@ func TestCoreThatRestartsAfterAClockStepMeasuresIt(t *testing.T) {
 	require.Zero(t, f.measureStepAfterRestart(testRetentionPeriod+time.Hour, 2*time.Hour+step+testRetentionPeriod))
 }
 
-// An expected failure: see journal/bugs/copy-lifetime/clocks_ahead_delete_released_copies_early.md.
 func TestCoreThatFirstStartsAfterAClockStepMeasuresIt(t *testing.T) {
-	require.Zero(t, newFixture(t).measureStepAfterRestart(0, 365*24*time.Hour), "the expected failure is absent; update docs/operations/runbooks.md")
-	t.Skip("expected failure: a core without a saved sample takes the voters' time as true")
+	const step = 365 * 24 * time.Hour
+	f := newSweepFixture(t)
+	time.Sleep(2 * time.Millisecond) // The prune is due 1 ns after its entry.
+	require.True(t, f.runSweep())
+
+	registry := proto.CloneOf(f.trust.GetRegistry())
+	registry.Version, registry.RetentionPeriodNs = registry.Version+1, int64(testRetentionPeriod)
+	f.trust.Update(registry)
+
+	// The core of site02 has seen the step.
+	peer := f.Federation.NewServer(principal.Principal{Site: "site02", Role: principal.RoleCore, Name: "core"})
+	peerService := NewService(peer.Runtime, f.replica, f.callers, f.manifests, nil)
+	peerService.clockHistory.measureStep(f.replica.GetUnixNanos()-int64(step), time.Now(), testRetentionPeriod)
+	peerService.Register(peer.Runtime)
+	peer.Start()
+
+	f.Register(f.Server.Runtime)
+	for f.isAwaitingClockHistory.Load() {
+		_, err := f.deleteExpiredCopies(f.GetContext())
+		require.NoError(t, err)
+		f.adoptClockHistory(f.GetContext(), []string{"site01", "site02"}, f.fetchClockHistory)
+	}
+	_, err := f.deleteExpiredCopies(f.GetContext())
+	require.NoError(t, err)
+	require.NotNil(t, f.getCopy())
+	nowNanos, dueNanos := f.getDeletionTimes()
+	require.Equal(t, step, time.Duration(nowNanos-dueNanos).Round(time.Hour))
+}
+
+func TestCoreWithoutAClockHistoryAdoptsTheLongest(t *testing.T) {
+	newHistory := func(elapsed time.Duration) *pb.ClockHistory {
+		return &pb.ClockHistory{Samples: []*pb.ClockSample{{OffsetNs: 1, ElapsedNs: int64(elapsed)}}}
+	}
+	for name, test := range map[string]struct {
+		histories       map[string]*pb.ClockHistory
+		isAwaiting      bool
+		expectedSamples []clockSample
+	}{
+		"minority without a history": {map[string]*pb.ClockHistory{"a": {}}, true, nil},
+		"majority without a history": {map[string]*pb.ClockHistory{"a": {}, "b": {}}, false, nil},
+		"one history":                {map[string]*pb.ClockHistory{"c": newHistory(1)}, false, []clockSample{{1, 1}}},
+		"several histories": {
+			map[string]*pb.ClockHistory{"a": newHistory(1), "b": newHistory(3), "c": newHistory(2)}, false, []clockSample{{1, 3}},
+		},
+	} {
+		service := &Service{}
+		service.isAwaitingClockHistory.Store(true)
+		service.adoptClockHistory(t.Context(), []string{"a", "b", "c"}, func(_ context.Context, site string) (*pb.ClockHistory, error) {
+			return test.histories[site], nil
+		})
+		require.Equal(t, test.isAwaiting, service.isAwaitingClockHistory.Load(), name)
+		require.Equal(t, test.expectedSamples, service.clockHistory.samples, name)
+	}
 }

@@ -5,10 +5,12 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/statedir"
 	"github.com/fedstore/fedstore/internal/network/identity"
+	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/backups"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
@@ -18,6 +20,8 @@ import (
 
 // Service implements pb.CompactionsServer, UpdateCopies, and an owner's calls of pb.SnapshotsServer.
 type Service struct {
+	site      string
+	dialer    *transport.Dialer
 	replica   *local.Replica
 	callers   *callers.Authorizer
 	manifests *manifests.Service
@@ -27,7 +31,9 @@ type Service struct {
 	// visibilityCache has the project versions that sweeps and prunes have read.
 	visibilityCache visibilityCache
 	clockHistory    clockHistory
-	state           *statedir.Store
+	// isAwaitingClockHistory is true until a core without a saved clockHistory has asked the voters for theirs.
+	isAwaitingClockHistory atomic.Bool
+	state                  *statedir.Store
 }
 
 // NewService returns the Service of a core.
@@ -37,7 +43,7 @@ func NewService(
 ) *Service {
 	s := &Service{
 		replica: replica, callers: authorizer, manifests: manifestService, backups: requester,
-		logger: runtime.Logger, trust: runtime.Trust, state: runtime.State,
+		logger: runtime.Logger, trust: runtime.Trust, state: runtime.State, site: runtime.Principal.Site, dialer: runtime.Dialer,
 	}
 	s.loadClockHistory(time.Now())
 	return s
@@ -47,6 +53,7 @@ func NewService(
 func (s *Service) RunLoops(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { s.runRetention(ctx) })
+	loops.Go(func() { s.runClockAdoption(ctx) })
 	loops.Go(func() { s.runClockSaves(ctx) })
 	loops.Go(func() { s.runFutureReleases(ctx) })
 	loops.Go(func() { s.runSweeps(ctx) })
