@@ -29,7 +29,9 @@ type ProbeResult struct {
 	// Several consecutive probes have failed.
 	IsFailing bool `protobuf:"varint,3,opt,name=is_failing,json=isFailing,proto3" json:"is_failing,omitempty"`
 	// Time since the start of the latest probe, if that succeeded.
-	SuccessAgeNs  *int64 `protobuf:"varint,4,opt,name=success_age_ns,json=successAgeNs,proto3,oneof" json:"success_age_ns,omitempty"`
+	SuccessAgeNs *int64 `protobuf:"varint,4,opt,name=success_age_ns,json=successAgeNs,proto3,oneof" json:"success_age_ns,omitempty"`
+	// The latest probe has failed, but is_failing is not set yet.
+	IsSuspected   bool `protobuf:"varint,5,opt,name=is_suspected,json=isSuspected,proto3" json:"is_suspected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +94,58 @@ func (x *ProbeResult) GetSuccessAgeNs() int64 {
 	return 0
 }
 
+func (x *ProbeResult) GetIsSuspected() bool {
+	if x != nil {
+		return x.IsSuspected
+	}
+	return false
+}
+
+type ListProbeResultsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The stores that some core suspects. The receiver probes them early.
+	SuspectedStoreIds []uint32 `protobuf:"varint,1,rep,packed,name=suspected_store_ids,json=suspectedStoreIds,proto3" json:"suspected_store_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ListProbeResultsRequest) Reset() {
+	*x = ListProbeResultsRequest{}
+	mi := &file_fedstore_v1_reachability_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListProbeResultsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListProbeResultsRequest) ProtoMessage() {}
+
+func (x *ListProbeResultsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fedstore_v1_reachability_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListProbeResultsRequest.ProtoReflect.Descriptor instead.
+func (*ListProbeResultsRequest) Descriptor() ([]byte, []int) {
+	return file_fedstore_v1_reachability_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ListProbeResultsRequest) GetSuspectedStoreIds() []uint32 {
+	if x != nil {
+		return x.SuspectedStoreIds
+	}
+	return nil
+}
+
 type ProbeResults struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Results []*ProbeResult         `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
@@ -103,7 +157,7 @@ type ProbeResults struct {
 
 func (x *ProbeResults) Reset() {
 	*x = ProbeResults{}
-	mi := &file_fedstore_v1_reachability_proto_msgTypes[1]
+	mi := &file_fedstore_v1_reachability_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -115,7 +169,7 @@ func (x *ProbeResults) String() string {
 func (*ProbeResults) ProtoMessage() {}
 
 func (x *ProbeResults) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_reachability_proto_msgTypes[1]
+	mi := &file_fedstore_v1_reachability_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -128,7 +182,7 @@ func (x *ProbeResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResults.ProtoReflect.Descriptor instead.
 func (*ProbeResults) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_reachability_proto_rawDescGZIP(), []int{1}
+	return file_fedstore_v1_reachability_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ProbeResults) GetResults() []*ProbeResult {
@@ -158,7 +212,7 @@ type ReachReport struct {
 
 func (x *ReachReport) Reset() {
 	*x = ReachReport{}
-	mi := &file_fedstore_v1_reachability_proto_msgTypes[2]
+	mi := &file_fedstore_v1_reachability_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -170,7 +224,7 @@ func (x *ReachReport) String() string {
 func (*ReachReport) ProtoMessage() {}
 
 func (x *ReachReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_reachability_proto_msgTypes[2]
+	mi := &file_fedstore_v1_reachability_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -183,7 +237,7 @@ func (x *ReachReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachReport.ProtoReflect.Descriptor instead.
 func (*ReachReport) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_reachability_proto_rawDescGZIP(), []int{2}
+	return file_fedstore_v1_reachability_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReachReport) GetReachedSites() []string {
@@ -210,7 +264,7 @@ type CoreAddresses struct {
 
 func (x *CoreAddresses) Reset() {
 	*x = CoreAddresses{}
-	mi := &file_fedstore_v1_reachability_proto_msgTypes[3]
+	mi := &file_fedstore_v1_reachability_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -222,7 +276,7 @@ func (x *CoreAddresses) String() string {
 func (*CoreAddresses) ProtoMessage() {}
 
 func (x *CoreAddresses) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_reachability_proto_msgTypes[3]
+	mi := &file_fedstore_v1_reachability_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -235,7 +289,7 @@ func (x *CoreAddresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoreAddresses.ProtoReflect.Descriptor instead.
 func (*CoreAddresses) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_reachability_proto_rawDescGZIP(), []int{3}
+	return file_fedstore_v1_reachability_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CoreAddresses) GetAddresses() map[string]string {
@@ -257,7 +311,7 @@ type CheckAddressRequest struct {
 
 func (x *CheckAddressRequest) Reset() {
 	*x = CheckAddressRequest{}
-	mi := &file_fedstore_v1_reachability_proto_msgTypes[4]
+	mi := &file_fedstore_v1_reachability_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +323,7 @@ func (x *CheckAddressRequest) String() string {
 func (*CheckAddressRequest) ProtoMessage() {}
 
 func (x *CheckAddressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_reachability_proto_msgTypes[4]
+	mi := &file_fedstore_v1_reachability_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +336,7 @@ func (x *CheckAddressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckAddressRequest.ProtoReflect.Descriptor instead.
 func (*CheckAddressRequest) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_reachability_proto_rawDescGZIP(), []int{4}
+	return file_fedstore_v1_reachability_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CheckAddressRequest) GetSite() string {
@@ -316,7 +370,7 @@ type CheckAddressResponse struct {
 
 func (x *CheckAddressResponse) Reset() {
 	*x = CheckAddressResponse{}
-	mi := &file_fedstore_v1_reachability_proto_msgTypes[5]
+	mi := &file_fedstore_v1_reachability_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +382,7 @@ func (x *CheckAddressResponse) String() string {
 func (*CheckAddressResponse) ProtoMessage() {}
 
 func (x *CheckAddressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fedstore_v1_reachability_proto_msgTypes[5]
+	mi := &file_fedstore_v1_reachability_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +395,7 @@ func (x *CheckAddressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckAddressResponse.ProtoReflect.Descriptor instead.
 func (*CheckAddressResponse) Descriptor() ([]byte, []int) {
-	return file_fedstore_v1_reachability_proto_rawDescGZIP(), []int{5}
+	return file_fedstore_v1_reachability_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CheckAddressResponse) GetFailure() string {
@@ -355,14 +409,17 @@ var File_fedstore_v1_reachability_proto protoreflect.FileDescriptor
 
 const file_fedstore_v1_reachability_proto_rawDesc = "" +
 	"\n" +
-	"\x1efedstore/v1/reachability.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\x9f\x01\n" +
+	"\x1efedstore/v1/reachability.proto\x12\vfedstore.v1\x1a\x18fedstore/v1/common.proto\"\xc2\x01\n" +
 	"\vProbeResult\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"is_failing\x18\x03 \x01(\bR\tisFailing\x12)\n" +
-	"\x0esuccess_age_ns\x18\x04 \x01(\x03H\x00R\fsuccessAgeNs\x88\x01\x01B\x11\n" +
-	"\x0f_success_age_ns\"\xe2\x01\n" +
+	"\x0esuccess_age_ns\x18\x04 \x01(\x03H\x00R\fsuccessAgeNs\x88\x01\x01\x12!\n" +
+	"\fis_suspected\x18\x05 \x01(\bR\visSuspectedB\x11\n" +
+	"\x0f_success_age_ns\"I\n" +
+	"\x17ListProbeResultsRequest\x12.\n" +
+	"\x13suspected_store_ids\x18\x01 \x03(\rR\x11suspectedStoreIds\"\xe2\x01\n" +
 	"\fProbeResults\x122\n" +
 	"\aresults\x18\x01 \x03(\v2\x18.fedstore.v1.ProbeResultR\aresults\x12Z\n" +
 	"\x11heartbeat_ages_ns\x18\x02 \x03(\v2..fedstore.v1.ProbeResults.HeartbeatAgesNsEntryR\x0fheartbeatAgesNs\x1aB\n" +
@@ -382,9 +439,9 @@ const file_fedstore_v1_reachability_proto_rawDesc = "" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\"0\n" +
 	"\x14CheckAddressResponse\x12\x18\n" +
-	"\afailure\x18\x01 \x01(\tR\afailure2P\n" +
-	"\vStoreProbes\x12A\n" +
-	"\x10ListProbeResults\x12\x12.fedstore.v1.Empty\x1a\x19.fedstore.v1.ProbeResults2\xf0\x01\n" +
+	"\afailure\x18\x01 \x01(\tR\afailure2b\n" +
+	"\vStoreProbes\x12S\n" +
+	"\x10ListProbeResults\x12$.fedstore.v1.ListProbeResultsRequest\x1a\x19.fedstore.v1.ProbeResults2\xf0\x01\n" +
 	"\fReachability\x12>\n" +
 	"\x0eGetReachReport\x12\x12.fedstore.v1.Empty\x1a\x18.fedstore.v1.ReachReport\x12S\n" +
 	"\fCheckAddress\x12 .fedstore.v1.CheckAddressRequest\x1a!.fedstore.v1.CheckAddressResponse\x12K\n" +
@@ -402,30 +459,31 @@ func file_fedstore_v1_reachability_proto_rawDescGZIP() []byte {
 	return file_fedstore_v1_reachability_proto_rawDescData
 }
 
-var file_fedstore_v1_reachability_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_fedstore_v1_reachability_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_fedstore_v1_reachability_proto_goTypes = []any{
-	(*ProbeResult)(nil),          // 0: fedstore.v1.ProbeResult
-	(*ProbeResults)(nil),         // 1: fedstore.v1.ProbeResults
-	(*ReachReport)(nil),          // 2: fedstore.v1.ReachReport
-	(*CoreAddresses)(nil),        // 3: fedstore.v1.CoreAddresses
-	(*CheckAddressRequest)(nil),  // 4: fedstore.v1.CheckAddressRequest
-	(*CheckAddressResponse)(nil), // 5: fedstore.v1.CheckAddressResponse
-	nil,                          // 6: fedstore.v1.ProbeResults.HeartbeatAgesNsEntry
-	nil,                          // 7: fedstore.v1.CoreAddresses.AddressesEntry
-	(*Empty)(nil),                // 8: fedstore.v1.Empty
+	(*ProbeResult)(nil),             // 0: fedstore.v1.ProbeResult
+	(*ListProbeResultsRequest)(nil), // 1: fedstore.v1.ListProbeResultsRequest
+	(*ProbeResults)(nil),            // 2: fedstore.v1.ProbeResults
+	(*ReachReport)(nil),             // 3: fedstore.v1.ReachReport
+	(*CoreAddresses)(nil),           // 4: fedstore.v1.CoreAddresses
+	(*CheckAddressRequest)(nil),     // 5: fedstore.v1.CheckAddressRequest
+	(*CheckAddressResponse)(nil),    // 6: fedstore.v1.CheckAddressResponse
+	nil,                             // 7: fedstore.v1.ProbeResults.HeartbeatAgesNsEntry
+	nil,                             // 8: fedstore.v1.CoreAddresses.AddressesEntry
+	(*Empty)(nil),                   // 9: fedstore.v1.Empty
 }
 var file_fedstore_v1_reachability_proto_depIdxs = []int32{
 	0, // 0: fedstore.v1.ProbeResults.results:type_name -> fedstore.v1.ProbeResult
-	6, // 1: fedstore.v1.ProbeResults.heartbeat_ages_ns:type_name -> fedstore.v1.ProbeResults.HeartbeatAgesNsEntry
-	7, // 2: fedstore.v1.CoreAddresses.addresses:type_name -> fedstore.v1.CoreAddresses.AddressesEntry
-	8, // 3: fedstore.v1.StoreProbes.ListProbeResults:input_type -> fedstore.v1.Empty
-	8, // 4: fedstore.v1.Reachability.GetReachReport:input_type -> fedstore.v1.Empty
-	4, // 5: fedstore.v1.Reachability.CheckAddress:input_type -> fedstore.v1.CheckAddressRequest
-	3, // 6: fedstore.v1.Reachability.ExchangeAddresses:input_type -> fedstore.v1.CoreAddresses
-	1, // 7: fedstore.v1.StoreProbes.ListProbeResults:output_type -> fedstore.v1.ProbeResults
-	2, // 8: fedstore.v1.Reachability.GetReachReport:output_type -> fedstore.v1.ReachReport
-	5, // 9: fedstore.v1.Reachability.CheckAddress:output_type -> fedstore.v1.CheckAddressResponse
-	3, // 10: fedstore.v1.Reachability.ExchangeAddresses:output_type -> fedstore.v1.CoreAddresses
+	7, // 1: fedstore.v1.ProbeResults.heartbeat_ages_ns:type_name -> fedstore.v1.ProbeResults.HeartbeatAgesNsEntry
+	8, // 2: fedstore.v1.CoreAddresses.addresses:type_name -> fedstore.v1.CoreAddresses.AddressesEntry
+	1, // 3: fedstore.v1.StoreProbes.ListProbeResults:input_type -> fedstore.v1.ListProbeResultsRequest
+	9, // 4: fedstore.v1.Reachability.GetReachReport:input_type -> fedstore.v1.Empty
+	5, // 5: fedstore.v1.Reachability.CheckAddress:input_type -> fedstore.v1.CheckAddressRequest
+	4, // 6: fedstore.v1.Reachability.ExchangeAddresses:input_type -> fedstore.v1.CoreAddresses
+	2, // 7: fedstore.v1.StoreProbes.ListProbeResults:output_type -> fedstore.v1.ProbeResults
+	3, // 8: fedstore.v1.Reachability.GetReachReport:output_type -> fedstore.v1.ReachReport
+	6, // 9: fedstore.v1.Reachability.CheckAddress:output_type -> fedstore.v1.CheckAddressResponse
+	4, // 10: fedstore.v1.Reachability.ExchangeAddresses:output_type -> fedstore.v1.CoreAddresses
 	7, // [7:11] is the sub-list for method output_type
 	3, // [3:7] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -446,7 +504,7 @@ func file_fedstore_v1_reachability_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fedstore_v1_reachability_proto_rawDesc), len(file_fedstore_v1_reachability_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

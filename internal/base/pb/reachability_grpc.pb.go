@@ -28,7 +28,7 @@ const (
 //
 // StoreProbes is served by every core, for cores.
 type StoreProbesClient interface {
-	ListProbeResults(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ProbeResults, error)
+	ListProbeResults(ctx context.Context, in *ListProbeResultsRequest, opts ...grpc.CallOption) (*ProbeResults, error)
 }
 
 type storeProbesClient struct {
@@ -39,7 +39,7 @@ func NewStoreProbesClient(cc grpc.ClientConnInterface) StoreProbesClient {
 	return &storeProbesClient{cc}
 }
 
-func (c *storeProbesClient) ListProbeResults(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ProbeResults, error) {
+func (c *storeProbesClient) ListProbeResults(ctx context.Context, in *ListProbeResultsRequest, opts ...grpc.CallOption) (*ProbeResults, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ProbeResults)
 	err := c.cc.Invoke(ctx, StoreProbes_ListProbeResults_FullMethodName, in, out, cOpts...)
@@ -55,7 +55,7 @@ func (c *storeProbesClient) ListProbeResults(ctx context.Context, in *Empty, opt
 //
 // StoreProbes is served by every core, for cores.
 type StoreProbesServer interface {
-	ListProbeResults(context.Context, *Empty) (*ProbeResults, error)
+	ListProbeResults(context.Context, *ListProbeResultsRequest) (*ProbeResults, error)
 	mustEmbedUnimplementedStoreProbesServer()
 }
 
@@ -66,7 +66,7 @@ type StoreProbesServer interface {
 // pointer dereference when methods are called.
 type UnimplementedStoreProbesServer struct{}
 
-func (UnimplementedStoreProbesServer) ListProbeResults(context.Context, *Empty) (*ProbeResults, error) {
+func (UnimplementedStoreProbesServer) ListProbeResults(context.Context, *ListProbeResultsRequest) (*ProbeResults, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListProbeResults not implemented")
 }
 func (UnimplementedStoreProbesServer) mustEmbedUnimplementedStoreProbesServer() {}
@@ -91,7 +91,7 @@ func RegisterStoreProbesServer(s grpc.ServiceRegistrar, srv StoreProbesServer) {
 }
 
 func _StoreProbes_ListProbeResults_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Empty)
+	in := new(ListProbeResultsRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -103,7 +103,7 @@ func _StoreProbes_ListProbeResults_Handler(srv interface{}, ctx context.Context,
 		FullMethod: StoreProbes_ListProbeResults_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(StoreProbesServer).ListProbeResults(ctx, req.(*Empty))
+		return srv.(StoreProbesServer).ListProbeResults(ctx, req.(*ListProbeResultsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }

@@ -26,6 +26,8 @@ type Monitor struct {
 
 	prober       prober
 	drainTargets drainTargets
+	// suspectedStoreIDs is from the last tally. Only RunTallies uses it.
+	suspectedStoreIDs []uint32
 	// remoteHeartbeats has the reports that other cores have received.
 	remoteHeartbeats heartbeatTable
 }

@@ -5,8 +5,11 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
@@ -32,6 +35,9 @@ const (
 	probeTimeout = 30 * time.Second
 	// minFailureDuration exceeds the time in which a stopped site or store is noticed without probes.
 	minFailureDuration = 15 * time.Second
+	// Early probes decide a suspicion when the interval is long. A burst has three for each of 42 stores, and their mean
+	// rate is 5 kB/s at most.
+	earlyProbeSpacing, maxEarlyProbeBurst = 2500 * time.Millisecond, 128
 )
 
 // probeKey identifies what a result is evidence for.
@@ -50,10 +56,35 @@ type probeHistory struct {
 	// firstFailureStart is the start of the current run of failures; zero after a success.
 	firstFailureStart time.Time
 	isFailing         bool
+	// isSuspectedByPeer is true from another core's failed probe until this core's next result.
+	isSuspectedByPeer bool
+}
+
+// probeSchedule has the times at which one core probes one store.
+type probeSchedule struct {
+	interval time.Duration
+	// phase is subtracted from the wall-clock time. Cores have different ones, so that some core probes the store soon.
+	phase time.Duration
+}
+
+// getProbeSchedule returns the schedule of the core of ownSite for store, which belongs to site.
+func getProbeSchedule(table *keyspace.SiteTable, ownSite string, site *pb.StorageSite, store *pb.StorageStore) probeSchedule {
+	interval, proberIndex := getProbeInterval(len(table.Sites), len(site.Stores)), 0
+	for _, other := range table.Sites {
+		if other.Name < ownSite && other.Name != site.Name {
+			proberIndex++
+		}
+	}
+	slotDuration := interval / time.Duration(max(len(table.Sites)-1, 1))
+	return probeSchedule{interval, slotDuration*time.Duration(proberIndex) + probeSpacing*time.Duration(store.Id)}
+}
+
+func (s probeSchedule) getCycleIndex(instant time.Time) int64 {
+	return instant.Add(-s.phase).UnixNano() / int64(s.interval)
 }
 
 func (h *probeHistory) recordProbe(start, end time.Time, err error) {
-	h.isRunning, h.lastStart = false, start
+	h.isRunning, h.lastStart, h.isSuspectedByPeer = false, start, false
 	switch {
 	case err == nil:
 		h.firstFailureStart, h.isFailing = time.Time{}, false
@@ -64,11 +95,22 @@ func (h *probeHistory) recordProbe(start, end time.Time, err error) {
 	}
 }
 
-func (h *probeHistory) isDue(interval time.Duration) bool {
+func (h *probeHistory) isSuspected() bool { return !h.firstFailureStart.IsZero() && !h.isFailing }
+
+func (h *probeHistory) isDue(schedule probeSchedule, now time.Time) bool {
 	if !h.firstFailureStart.IsZero() {
-		interval /= probeRetryDivisor
+		return now.Sub(h.lastStart) >= schedule.interval/probeRetryDivisor
 	}
-	return !h.isRunning && time.Since(h.lastStart) >= interval
+	return now.Sub(h.lastStart) >= schedule.interval ||
+		schedule.interval > minProbeInterval && schedule.getCycleIndex(now) > schedule.getCycleIndex(h.lastStart)
+}
+
+// isEarlyProbeDue reports whether a probe at now would help to decide a suspicion.
+func (h *probeHistory) isEarlyProbeDue(now time.Time) bool {
+	if h.isSuspected() {
+		return now.Sub(h.lastStart) >= minFailureDuration/2
+	}
+	return h.isSuspectedByPeer && !h.isFailing && now.Sub(h.lastStart) >= minProbeInterval
 }
 
 // prober reads sampled cells from the stores of all other sites, through their advertised addresses.
@@ -77,6 +119,8 @@ type prober struct {
 	mutex     sync.Mutex
 	histories map[probeKey]*probeHistory
 	warnings  []*pb.Warning
+	// earlyProbes limits the probes that precede their schedule. It is nil before the first.
+	earlyProbes *rate.Limiter
 	// emptySince holds when this core first saw that a site, which is not up, holds no fragment.
 	emptySince map[string]time.Time
 	// heartbeats has the reports that this core has received.
@@ -121,7 +165,7 @@ func (m *Monitor) startDueProbes(ctx context.Context, probes *sync.WaitGroup) er
 	m.prober.recordTable(state.Table, m.site)
 	for _, site := range state.Table.Sites {
 		for _, store := range site.Stores {
-			history := m.prober.getDueHistory(store, getProbeInterval(len(state.Table.Sites), len(site.Stores)))
+			history := m.prober.getDueHistory(store, getProbeSchedule(state.Table, m.site, site, store))
 			if history == nil {
 				continue
 			}
@@ -178,14 +222,20 @@ func (p *prober) recordTable(table *keyspace.SiteTable, ownSite string) {
 }
 
 // getDueHistory returns the history of store if a probe is due, and otherwise nil.
-func (p *prober) getDueHistory(store *pb.StorageStore, interval time.Duration) *probeHistory {
+func (p *prober) getDueHistory(store *pb.StorageStore, schedule probeSchedule) *probeHistory {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	history := p.histories[getProbeKey(store)]
-	if history == nil || !history.isDue(interval) {
+	history, now := p.histories[getProbeKey(store)], time.Now()
+	if history == nil || history.isRunning {
 		return nil
 	}
-	return history
+	if p.earlyProbes == nil {
+		p.earlyProbes = rate.NewLimiter(rate.Every(earlyProbeSpacing), maxEarlyProbeBurst)
+	}
+	if history.isDue(schedule, now) || history.isEarlyProbeDue(now) && p.earlyProbes.Allow() {
+		return history
+	}
+	return nil
 }
 
 // isFailing reports whether this core's probes of store have failed for minFailureDuration.
@@ -213,19 +263,23 @@ func (p *prober) getEmptyDuration(site string) time.Duration {
 }
 
 // ListProbeResults implements pb.StoreProbesServer.
-func (p *prober) ListProbeResults(ctx context.Context, _ *pb.Empty) (*pb.ProbeResults, error) {
+func (p *prober) ListProbeResults(ctx context.Context, request *pb.ListProbeResultsRequest) (*pb.ProbeResults, error) {
 	if _, err := transport.RequirePeer(ctx, principal.RoleCore); err != nil {
 		return nil, err
 	}
-	return p.getResults(), nil
+	return p.exchangeResults(request.SuspectedStoreIds), nil
 }
 
-func (p *prober) getResults() *pb.ProbeResults {
+// exchangeResults records the suspicions of other cores, and returns the results of this one.
+func (p *prober) exchangeResults(suspectedStoreIDs []uint32) *pb.ProbeResults {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	response := &pb.ProbeResults{HeartbeatAgesNs: p.heartbeats.getAges()}
 	for key, history := range p.histories {
-		result := &pb.ProbeResult{StoreId: key.storeID, Address: key.address, IsFailing: history.isFailing}
+		history.isSuspectedByPeer = history.isSuspectedByPeer || slices.Contains(suspectedStoreIDs, key.storeID)
+		result := &pb.ProbeResult{
+			StoreId: key.storeID, Address: key.address, IsFailing: history.isFailing, IsSuspected: history.isSuspected(),
+		}
 		if history.firstFailureStart.IsZero() && !history.lastStart.IsZero() {
 			result.SuccessAgeNs = new(int64(time.Since(history.lastStart)))
 		}

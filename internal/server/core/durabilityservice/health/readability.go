@@ -61,10 +61,24 @@ func (t ProbeTally) wasRead(ownerSite string, store *pb.StorageStore, maxAge tim
 	return 2*successCount >= siteCount
 }
 
-func (m *Monitor) collectProbeResults(ctx context.Context, table *keyspace.SiteTable) ProbeTally {
+// listSuspectedStores returns the IDs of the stores whose probes have begun to fail at some core.
+func (t ProbeTally) listSuspectedStores() (storeIDs []uint32) {
+	for _, response := range t {
+		for _, result := range response.GetResults() {
+			if result.IsSuspected && !slices.Contains(storeIDs, result.StoreId) {
+				storeIDs = append(storeIDs, result.StoreId)
+			}
+		}
+	}
+	return storeIDs
+}
+
+// collectProbeResults also has each core probe suspectedStoreIDs early.
+func (m *Monitor) collectProbeResults(ctx context.Context, table *keyspace.SiteTable, suspectedStoreIDs ...uint32) ProbeTally {
 	ctx, cancel := context.WithTimeout(ctx, tallyTimeout)
 	defer cancel()
-	tally := ProbeTally{m.site: m.prober.getResults()}
+	tally := ProbeTally{m.site: m.prober.exchangeResults(suspectedStoreIDs)}
+	request := &pb.ListProbeResultsRequest{SuspectedStoreIds: suspectedStoreIDs}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for _, site := range table.Sites {
@@ -75,7 +89,7 @@ func (m *Monitor) collectProbeResults(ctx context.Context, table *keyspace.SiteT
 			var response *pb.ProbeResults
 			connection, err := m.dialer.GetConnection(transport.GetCoreTarget(m.trust.GetSite(site.Name)), "")
 			if err == nil {
-				response, _ = pb.NewStoreProbesClient(connection).ListProbeResults(ctx, &pb.Empty{}) // nil is no answer.
+				response, _ = pb.NewStoreProbesClient(connection).ListProbeResults(ctx, request) // nil is no answer.
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -103,7 +117,8 @@ func (m *Monitor) runTally(ctx context.Context) error {
 		return err
 	}
 	start := time.Now()
-	tally := m.collectProbeResults(ctx, table)
+	tally := m.collectProbeResults(ctx, table, m.suspectedStoreIDs...)
+	m.suspectedStoreIDs = tally.listSuspectedStores()
 	m.drainTargets.recordTally(table, tally, start)
 	return m.ApplyTally(ctx, table, tally)
 }

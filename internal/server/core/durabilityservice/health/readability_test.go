@@ -55,12 +55,6 @@ func TestProbeRateIsBounded(t *testing.T) {
 	}
 }
 
-// An expected failure: see journal/decisions/contradictions-of-the-manual.md.
-func TestUnreadableStoreAmongManyIsNoticedWithin35Seconds(t *testing.T) {
-	require.Greater(t, getProbeInterval(14, 18)+minFailureDuration, 35*time.Second, "the expected failure is absent; update docs/known-issues.md")
-	t.Skip("expected failure: the probes' budget lengthens their interval")
-}
-
 func TestDrainUsesOnlyStoresThatWereReadSinceItBegan(t *testing.T) {
 	store := &pb.StorageStore{Id: 1, Name: "store", Address: "site06.invalid:7402"}
 	leaving := &pb.StorageSite{Name: "site01", UsedBytes: 1}
