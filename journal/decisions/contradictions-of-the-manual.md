@@ -14,7 +14,7 @@ A review (a model) of the manual of 359f116d listed them. The rule was to keep t
 | Frozen projects | The deletion needs `--allow-frozen`, which the promise names |
 | Text of symbolic links | It is metadata at every site. The guide and the trust model now list it |
 | Nodes of 35c7da3 and cbb6760 | They are refused, so the statements on their behaviour are deleted |
-| Time to notice an unreadable store | Not resolved: with many stores at a site it exceeds the promised 35 s. It is a known issue |
+| Time to notice an unreadable store | With many stores at a site it exceeded the promised 35 s. That was [mostly fixed later](../bugs/stores-and-repair/unreadable_store_among_many_keeps_margin.md) |
 | Exits of a core | The promise now lists the late mount. The campaign stays stricter |
 
 ## Five promises had become weaker

@@ -175,3 +175,46 @@ func TestLeaveWaitsForTheDeletionsOfAStoppedStore(t *testing.T) {
 		})
 	}
 }
+
+func TestLeaveWaitsForTheDeletionsOfAFailedDisk(t *testing.T) {
+	t.Parallel()
+	for _, outcome := range []string{"erased", "replaced", "recovered"} {
+		t.Run(outcome, func(t *testing.T) {
+			t.Parallel()
+			virtual.Run(t, newRegionTopology(7), func(t *testing.T, federation *simtest.Federation) {
+				saveFiles(t, federation, 1, 3<<20)
+				fragments, site := listFragments(t, federation), listHolders(t, federation)[4]
+				diskID := fragments[slices.IndexFunc(fragments, func(fragment placedFragment) bool { return fragment.Site == site })].Disk
+				type listedDisk struct{ ID, Path, State string }
+				getDisk := func() listedDisk {
+					disks := simtest.DecodeLines[listedDisk](t, federation.RunAsAdmin(t, site, "disk", "list", "--json"))
+					return disks[slices.IndexFunc(disks, func(disk listedDisk) bool { return disk.ID == diskID })]
+				}
+				path := getDisk().Path
+				require.NoError(t, os.Rename(path, path+".detached"))
+				simtest.WaitUntil(t, func() error {
+					if state := getDisk().State; state != "failed" {
+						return fmt.Errorf("disk %s is %s, expected failed", diskID, state)
+					}
+					return nil
+				})
+				if outcome == "replaced" {
+					require.NoError(t, os.Mkdir(path, 0o700))
+					federation.RunAsAdmin(t, site, "disk", "replace", diskID)
+				}
+
+				refusal := federation.RequireExit(t, 4, federation.GetAdminProfile(site), "site", "leave", site, "--timeout", "2m")
+				require.Contains(t, string(refusal.Stderr), diskID)
+				require.Contains(t, string(refusal.Stderr), "--erased")
+				if outcome == "recovered" {
+					require.NoError(t, os.Rename(path+".detached", path))
+				} else {
+					federation.RunAsAdmin(t, site, "disk", "remove", diskID, "--erased")
+				}
+				federation.RunAsAdmin(t, site, "site", "leave", site, "--timeout", "2m")
+				require.NoError(t, federation.DestroyTarget(t.Context(), site))
+				federation.RunAsUser(t, owner, "protect", "data:", "--region", "north", "--timeout", "1m")
+			})
+		})
+	}
+}

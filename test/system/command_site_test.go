@@ -3,6 +3,7 @@ package system
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -153,6 +154,18 @@ func (w *world) getRequestID(result sim.CommandResult) string {
 func (w *world) approveRequest(requestID string) {
 	for _, approver := range approvingSites {
 		w.repeatUntilSuccess(w.GetAdminProfile(approver), "site", "approve", requestID)
+	}
+}
+
+// unerasedDisksPattern finds the IDs of the replaced disks for whose erasure `site leave` waits.
+var unerasedDisksPattern = regexp.MustCompile(`disks \[([0-9 ]+)\] have not confirmed the deletion`)
+
+// attestErasedDisks follows the advice of result, if that is of such a `site leave`.
+func (w *world) attestErasedDisks(profile string, result sim.CommandResult) {
+	if match := unerasedDisksPattern.FindSubmatch(result.Stderr); match != nil {
+		for diskID := range strings.FieldsSeq(string(match[1])) {
+			w.runRecorded(w.t.Context(), profile, "disk", "remove", diskID, "--erased")
+		}
 	}
 }
 

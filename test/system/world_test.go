@@ -198,6 +198,7 @@ func (w *world) repeatUntilSuccess(profile string, arguments ...string) (result 
 		if result = w.runRecorded(w.t.Context(), profile, arguments...); result.ExitCode == 0 {
 			break
 		}
+		w.attestErasedDisks(profile, result)
 	}
 	w.requireThat(result.ExitCode == 0, "%q has failed %d times: %s", arguments, maxAttemptCount, result.Stderr)
 	return result

@@ -12,7 +12,12 @@ due without the step, and sweeps no collection that the step has made due.
 **Cost.** A correction of clocks that were behind delays deletions by up to one retention period. Each core saves its samples every 30 s. It cannot
 measure its own downtime, so that counts as a step: a leader that was down for a day deletes a day late, until it has run for one retention period.
 
-**Remainder.** A core that first starts after the step has no sample, and deletes early if it leads. That needs a replicated count of elapsed time.
-`TestCoreThatFirstStartsAfterAClockStepMeasuresIt` is an expected failure.
+**A core that first started after the step** had no sample, and deleted early if it led. It now asks the voters for their samples, and continues the
+longest history, which has the least downtime. It deletes nothing until one has sent a history, or a majority has none. A replicated count of elapsed
+time would have needed periodic log entries. Deleting nothing in a core's first retention period would have delayed every deletion after an upgrade.
+The cost is one optional RPC, and that voter's downtime as a delay. `TestCoreThatFirstStartsAfterAClockStepMeasuresIt` fails without it.
+
+**Remainder.** A step is unknown if no voter that answers has seen it: it preceded the upgrade of all, or a restore on new machines.
+`TestCoreWithoutAClockHistoryAdoptsTheLongest` asserts that limit.
 
 **Tests.** `TestNothingIsDeletedBecauseTheClocksHaveSteppedForward`, `TestClockStepCountsForOneRetentionPeriod`, `TestCoreThatRestartsAfterAClockStepMeasuresIt`, `TestWrongClocks`.

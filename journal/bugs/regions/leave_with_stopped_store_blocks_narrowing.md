@@ -11,7 +11,7 @@ and exits 4 until `disk remove --erased` has attested each.
 
 **Cost.** Such a leave needs the store, or those commands.
 
-**Open.** A failed disk of a running store has the same effect, until the site attests it. Waiting for that too would make every leave after a wiped disk depend on an operator,
-which the recovery promise does not permit. `test/knownissues/hang/leave_with_failed_disk_blocks_narrowing.py` is expected to fail.
+A failed disk of a running store had the same effect. Waiting for that too was at first rejected, since every leave after a wiped disk would depend on an operator.
+It was [fixed later](leave_with_failed_disk_blocks_narrowing.md).
 
 **Test.** `TestLeaveWaitsForTheDeletionsOfAStoppedStore`.

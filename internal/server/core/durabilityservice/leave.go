@@ -166,30 +166,32 @@ func (s *service) getLeaveBlocker(ctx context.Context, state local.Snapshot, sit
 	return ""
 }
 
-// checkDisksErased fails while a disk of a lost store of site has a queued deletion, or a store that departed while site
-// was lost. The departure does not wait for such a disk, but every narrowing of its stripes does.
-func checkDisksErased(state local.Snapshot, site *pb.StorageSite) error {
-	var diskIDs []uint64
-	for _, store := range site.GetStores() {
-		deletions, err := stripestate.ListStoreDeletions(state, site, store, 1)
-		if err != nil {
-			return err
-		}
-		if len(deletions) == 0 && !placement.IsStoreLost(store) {
-			continue
-		}
-		for _, disk := range store.Disks {
+// listUnerasedDisks returns the IDs of those of disks that have a queued deletion at site.
+func listUnerasedDisks(state local.Snapshot, site *pb.StorageSite, disks []*pb.StorageDisk) (diskIDs []uint64, _ error) {
+	for _, store := range site.GetStores() { // The deletions of a disk that has moved stay in the queue of its former store.
+		for _, disk := range disks {
 			hasDeletions, err := keyspace.HasKeyWithPrefix(state, keyspace.EncodeKey(keyspace.PrefixDeletion, uint64(store.Id), disk.Id))
 			if err != nil {
-				return err
+				return nil, err
 			}
-			if hasDeletions {
+			if hasDeletions && !slices.Contains(diskIDs, disk.Id) {
 				diskIDs = append(diskIDs, disk.Id)
 			}
 		}
 	}
+	return diskIDs, nil
+}
+
+// checkDisksErased fails while a disk of site has a queued deletion. The departure does not wait for a removed disk, nor
+// for a store that is lost or at a lost site, but every narrowing of its stripes does.
+func checkDisksErased(state local.Snapshot, site *pb.StorageSite) error {
+	var disks []*pb.StorageDisk
+	for _, store := range site.GetStores() {
+		disks = slices.Concat(disks, store.Disks, store.RemovedDisks)
+	}
+	diskIDs, err := listUnerasedDisks(state, site, disks)
 	if len(diskIDs) == 0 {
-		return nil
+		return err
 	}
 	return errcode.New(errcode.Unavailable, "%s has left, but its disks %d have not confirmed the deletion of their fragments, "+
 		"for which narrowings wait; erase each, and run 'fedstore disk remove DISK_ID --erased'", site.Name, diskIDs)
@@ -197,12 +199,13 @@ func checkDisksErased(state local.Snapshot, site *pb.StorageSite) error {
 
 var errQueuedDeletions = errcode.New(errcode.Unavailable, "the site's stores are still deleting its fragments")
 
-// checkDeletionsConfirmed fails while a working disk of site has a queued deletion, unless the site is offline. Nothing
-// could confirm it after the departure, and narrowings would wait for it.
+// checkDeletionsConfirmed fails while a disk of site has a queued deletion, unless the site is offline, the store is lost
+// or the disk is removed. No store could confirm it after the departure, and narrowings would wait for it.
 func checkDeletionsConfirmed(state local.Snapshot, site *pb.StorageSite) error {
 	if !placement.IsOnline(site.GetState()) {
 		return nil
 	}
+	var disks []*pb.StorageDisk
 	for _, store := range site.GetStores() {
 		switch deletions, err := stripestate.ListStoreDeletions(state, site, store, 1); {
 		case len(deletions) > 0 && store.Down:
@@ -211,6 +214,14 @@ func checkDeletionsConfirmed(state local.Snapshot, site *pb.StorageSite) error {
 		case len(deletions) > 0 || err != nil:
 			return cmp.Or(err, errQueuedDeletions)
 		}
+		if !placement.IsStoreLost(store) {
+			disks = append(disks, store.Disks...)
+		}
 	}
-	return nil
+	failedDiskIDs, err := listUnerasedDisks(state, site, disks)
+	if len(failedDiskIDs) == 0 {
+		return err
+	}
+	return errcode.New(errcode.Unavailable, "the failed disks %d have not confirmed the deletion of their fragments; attach "+
+		"each again, or erase it and run 'fedstore disk remove DISK_ID --erased'", failedDiskIDs)
 }
