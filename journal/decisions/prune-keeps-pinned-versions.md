@@ -30,6 +30,7 @@ A copy that version 3 has swept looks like one that `unprotect` released, and wa
 are recorded, so it now counts as swept if none of those may cover it. If one may, it is deleted: no pin overrides an owner's erasure.
 That loses a pinned copy if the unprotect was undone. Keeping every copy in doubt would instead cancel each erasure of version 3 whose snapshots
 were pruned too, which is far more common. `TestPinCancelsASweepOfVersion3AfterAnUndoneUnprotect` is an expected failure.
+A later search for other evidence found none: version 3 stored no time of an unprotect or of a sweep, and no mark of an undo.
 
 **An omission.** A kept copy was in no tree, so its owner could list it but read it only through the project, and not at all after a
 mistaken `project remove`. The tree of `--snapshot 0` now has each copy that was ever marked. `--at` does not, since it would show part of a pruned snapshot.

@@ -166,3 +166,33 @@ func TestAcknowledgementRequestsAClaimAndAClaimGapAReconciliation(t *testing.T) 
 	f.runtime.ClaimGaps <- struct{}{}
 	f.waitUntil(func(*storetest.State) bool { return len(f.runtime.ClaimGaps) == 0 && len(f.server.disks.Attached) == 1 })
 }
+
+func TestClaimGapWithdrawsTheConfirmationsOfAStoreThatLacksARecentGroup(t *testing.T) {
+	f := newMaintenanceFixture(t)
+	reconciled := f.commitStripe(5000, false)
+	require.NoError(t, f.reconcileDisks())
+	recent, before := f.commitStripe(5000, false), f.server.disks.GetReports()
+	removeFragments := func(stripe *pb.Stripe, fragmentIndexes ...int) {
+		for _, fragmentIndex := range fragmentIndexes {
+			require.NoError(t, os.Remove(f.getFragmentPath(stripe, fragmentIndex)))
+		}
+	}
+	removeFragments(recent, 0)
+	require.NoError(t, f.server.reconciler.CheckRecentGroups(t.Context()))
+	require.Zero(t, f.countWithdrawnDisks(before), "one missing fragment is no sign of a reversion")
+
+	// The limit: only the pass finds a missing group of an earlier stripe, such as one that a repair has moved here.
+	removeFragments(reconciled, 0, 1, 2, 3)
+	require.NoError(t, f.server.reconciler.CheckRecentGroups(t.Context()))
+	require.Zero(t, f.countWithdrawnDisks(before))
+
+	removeFragments(recent, 1, 2, 3)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go f.server.reconcileAfterClaimGaps(ctx)
+	f.runtime.ClaimGaps <- struct{}{}
+	f.waitUntil(func(*storetest.State) bool { return f.countWithdrawnDisks(before) == len(before) })
+	f.updateStripe(recent.Id, func(_ *storetest.State, stripe *pb.Stripe) { stripe.Groups[0].Damaged = true })
+	f.updateStripe(reconciled.Id, func(_ *storetest.State, stripe *pb.Stripe) { stripe.Groups[0].Damaged = true })
+	require.NotContains(t, f.runConfirmation(1), false)
+}

@@ -123,6 +123,7 @@ func (s *server) reconcileAfterClaimGaps(ctx context.Context) {
 			return
 		case <-s.claimGaps:
 			s.disks.RequestReconciliation()
+			_ = s.reconciler.CheckRecentGroups(ctx) // The reconciliation waits out an error of the cores.
 		}
 	}
 }

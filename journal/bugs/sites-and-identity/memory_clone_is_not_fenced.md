@@ -26,7 +26,11 @@ writes after the last claim. Withdrawing the disks at such a gap was rejected: e
 **Cost.** Three fields in a claim, one entry for each node in a core's memory, up to one claim for each group, and one reconciliation after
 each gap. Nothing is logged.
 
-**Remainder.** After a reversion across a core's restart, missing groups count until that reconciliation finds them. A reversion within the round trip of the
+That reconciliation reaches the newest stripes last, and those are what a reverted store lacks. So at a gap the store now also lists the stripes after the
+last one of its previous pass. If all its files of one such group are missing, it withdraws every disk. That costs one listing for each gap.
+`TestClaimGapWithdrawsTheConfirmationsOfAStoreThatLacksARecentGroup` fails without it, and asserts the first remainder.
+
+**Remainder.** If the store only lacks groups of earlier stripes, as from repairs, they count until the reconciliation finds them. A reversion within the round trip of the
 claim, or within 10 s of a change of cores and back, waits for the periodic one. Clones of disks
 with one host name and machine ID that never run together send exactly what one node sends that returns to old images, so
 no node can tell them apart. They are reconciled at each start.

@@ -48,6 +48,8 @@ type Reconciler struct {
 	corrector     *correction.Corrector
 	logger        *slog.Logger
 	lastPreserved atomic.Pointer[preservedFiles]
+	// lastListedStripeID is the highest stripe with a committed group in the last pass, and nil before the first has ended.
+	lastListedStripeID atomic.Pointer[uint64]
 	// suspectDisks belongs to the passes. It repeats the marks of the header caches, which a disk may refuse to take.
 	suspectDisks map[uint64]bool
 	// mismatchCounts belongs to the passes too. It has each disk's count at the end of its last pass.
@@ -170,6 +172,7 @@ func (r *Reconciler) ReconcileDisks(ctx context.Context) (stripeCount int, err e
 			}
 		}
 	}
+	var lastCommittedStripeID uint64
 	for lastStripeID, isListed := uint64(0), false; !isListed && ctx.Err() == nil; {
 		var batch []*fragment.InventoryEntry
 		isListed = true
@@ -180,6 +183,9 @@ func (r *Reconciler) ReconcileDisks(ctx context.Context) (stripeCount int, err e
 			}
 			r.hasProgressed.Store(true)
 			batch, lastStripeID, stripeCount = append(batch, entry), entry.StripeID, stripeCount+1
+			if entry.Location != nil {
+				lastCommittedStripeID = entry.StripeID
+			}
 			if len(batch) == reconciliationBatchSize {
 				pass.reconcileBatch(ctx, batch)
 				batch = nil
@@ -194,6 +200,7 @@ func (r *Reconciler) ReconcileDisks(ctx context.Context) (stripeCount int, err e
 	if ctx.Err() != nil {
 		return stripeCount, context.Cause(ctx)
 	}
+	r.lastListedStripeID.Store(&lastCommittedStripeID)
 	pass.markSuspectDisks()
 	pass.saveCaches(ctx)
 	pass.confirmDisks()
