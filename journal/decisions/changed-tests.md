@@ -114,3 +114,8 @@ Another model read these changes, which it had not written.
 | `TestDisksWithNoSpaceRefuseWritesAndLoseNothing` | Admission now sees other files on a disk, so a heartbeat could refuse the write before it met ENOSPC. The stores are paused until the stripe is reserved. The assertions are the same |
 | `TestRepairTraffic` | A store adopted a group that it had rebuilt, which adds no repaired bytes, so the run never counted as complete. After the loss of sites it is now complete once no stripe is degraded. A second reader found that alone weaker, so the manifests must then name no lost site. The counter's shortfall is not bounded |
 | `TestLearnerBehindACutLinkGetsAVote` | It lost the majority once. By reading, it destroyed two more sites while a group still had a sixth voter: `status` lists those of all groups. It now also waits until each group has five. The margin in `status` ignores the outgoing voters of a change; that is not examined |
+
+## A leave needs the attestation of replaced disks
+
+`site leave` now [waits for it](../bugs/regions/leave_with_failed_disk_blocks_narrowing.md). Between its 12 attempts, the whole-system model runs `disk remove --erased`
+for the disks that the command names. Its assertions are the same. No second reader has checked this change.
