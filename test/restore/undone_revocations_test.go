@@ -21,6 +21,7 @@ type undoneRestore struct {
 	// isolatedSite, if set, is cut off with the site of owner. Its core is stopped, and never follows the restore.
 	isolatedSite                     string
 	afterBackup, makeChanges, verify func(*federation)
+	retentionPeriod                  string
 }
 
 // runUndoneRestore shares the collection "survey" and the project "study" with the users of site02 and site03. The site of
@@ -31,9 +32,11 @@ func runUndoneRestore(t *testing.T, makeChanges, verify func(*federation)) {
 
 func (u undoneRestore) runTest(t *testing.T) {
 	t.Parallel()
-	virtual.Run(t, sim.NewTopology(5), func(t *testing.T, simulated *simtest.Federation) {
+	topology := sim.NewTopology(5)
+	topology.RetentionPeriod = u.retentionPeriod
+	virtual.Run(t, topology, func(t *testing.T, simulated *simtest.Federation) {
 		f := &federation{Federation: simulated, t: t}
-		f.RunAsUser(t, owner, "publish", f.WriteFiles(t, "survey", map[string][]byte{"file": {1}}), "--name", "survey")
+		f.RunAsUser(t, owner, "publish", f.WriteFiles(t, "survey", map[string][]byte{"file": {1}, "other": {2}}), "--name", "survey")
 		f.RunAsUser(t, owner, "project", "create", "study")
 		f.RunAsUser(t, owner, "project", "add", "study", "survey:")
 		for _, site := range []string{"site02", "site03"} {
@@ -177,14 +180,86 @@ func TestUndoneRestoreKeepsItsNarrowedGrants(t *testing.T) {
 	}}.runTest(t)
 }
 
-// An expected failure: see journal/bugs/restore/undone_restore_revives_revoked_access.md.
 func TestUndoneRestoreKeepsItsRemovals(t *testing.T) {
-	runUndoneRestore(t, func(f *federation) {
+	undoneRestore{afterBackup: func(f *federation) {
+		f.RunAsUser(f.t, owner, "project", "tag", "study", "v1", "--allow-unprotected")
+	}, makeChanges: func(f *federation) {
 		f.RunAsUser(f.t, owner, "project", "remove", "study", "survey:file")
+	}, verify: func(f *federation) {
+		time.Sleep(30 * time.Second)
+		f.RequireExit(f.t, 3, f.GetUserProfile("site02"), "stat", "study:survey/file")
+		f.RequireExit(f.t, 3, f.GetUserProfile("site02"), "cat", "study:survey/file", "--tag", "v1")
+		f.RunAsUser(f.t, "site02", "cat", "study:survey/other", "--tag", "v1")
+		f.RunAsUser(f.t, "site02", "cat", "study:survey/other")
+
+		// No start repeats it again.
+		f.RunAsUser(f.t, owner, "project", "add", "study", "survey:file")
+		f.killCores(owner)
+		f.startCores(owner)
+		time.Sleep(30 * time.Second)
+		f.RunAsUser(f.t, "site02", "cat", "study:survey/file")
+	}}.runTest(t)
+}
+
+func TestUndoneRestoreKeepsItsUnpublications(t *testing.T) {
+	var root string
+	undoneRestore{afterBackup: func(f *federation) {
+		root = f.WriteFiles(f.t, "cohort", map[string][]byte{"file": {3}})
+		f.RunAsUser(f.t, owner, "publish", root, "--name", "cohort")
+	}, makeChanges: func(f *federation) {
+		f.RunAsUser(f.t, owner, "unpublish", "survey")
+		f.RunAsUser(f.t, owner, "publish", root, "--name", "cohort")
+		f.RunAsUser(f.t, owner, "unpublish", "cohort")
+		f.RunAsUser(f.t, owner, "publish", root, "--name", "cohort")
+	}, verify: func(f *federation) {
+		time.Sleep(2 * time.Minute)
+		f.RequireExit(f.t, 3, f.GetUserProfile("site02"), "cat", "survey:file")
+		f.RunAsUser(f.t, owner, "cat", "cohort:file")
+		f.RunAsUser(f.t, owner, "publish", filepath.Join(filepath.Dir(root), "survey"), "--name", "survey")
+		f.RunAsUser(f.t, "site02", "cat", "survey:file")
+	}}.runTest(t)
+}
+
+// The undone history has the snapshot that the surviving one has pruned.
+func TestRepeatedRemovalReleasesNoLastCopy(t *testing.T) {
+	undoneRestore{retentionPeriod: "1m", afterBackup: func(f *federation) {
+		f.RunAsUser(f.t, owner, "protect", "survey:")
+		root := f.WriteFiles(f.t, "survey", nil)
+		require.NoError(f.t, os.Remove(filepath.Join(root, "file")))
+		f.RunAsUser(f.t, owner, "protect", "survey:")
+		f.RunAsUser(f.t, owner, "snapshot", "prune", "survey", "--keep-last", "1")
+		time.Sleep(2 * time.Minute)
+	}, makeChanges: func(f *federation) {
+		f.RunAsUser(f.t, owner, "project", "remove", "study", "survey:file")
+	}, verify: func(f *federation) {
+		time.Sleep(4 * time.Minute)
+		f.RequireExit(f.t, 3, f.GetUserProfile("site02"), "stat", "study:survey/file")
+		require.Equal(f.t, []byte{1}, f.RunAsUser(f.t, owner, "cat", "survey:file", "--snapshot", "0").Stdout)
+	}}.runTest(t)
+}
+
+func TestUndoneRepetitionOfALostRemovalSparesLaterTags(t *testing.T) {
+	undoneRestore{afterBackup: func(f *federation) {
+		f.RunAsUser(f.t, owner, "project", "remove", "study", "survey:file")
+		f.RunAsUser(f.t, owner, "project", "add", "study", "survey:file")
+		f.RunAsUser(f.t, owner, "project", "tag", "study", "v1", "--allow-unprotected")
+	}, makeChanges: func(f *federation) {
+		f.RunAsUser(f.t, owner, "project", "remove", "study", "survey:file")
+		f.RunAsUser(f.t, owner, "project", "add", "study", "survey:file")
+	}, verify: func(f *federation) {
+		time.Sleep(30 * time.Second)
+		f.RunAsUser(f.t, "site02", "cat", "study:survey/file", "--tag", "v1")
+	}}.runTest(t)
+}
+
+// An expected failure: see journal/bugs/restore/undone_restore_returns_removed_files.md.
+func TestUndoneRestoreKeepsItsTransfers(t *testing.T) {
+	runUndoneRestore(t, func(f *federation) {
+		f.RunAsUser(f.t, owner, "transfer", "study", sim.GetUser("site02"))
 	}, func(f *federation) {
 		time.Sleep(30 * time.Second)
-		_, err := f.RunCommand(f.t.Context(), f.GetUserProfile("site02"), "stat", "study:survey/file")
+		_, err := f.RunCommand(f.t.Context(), f.GetUserProfile(owner), "revoke", "study", sim.GetUser("site03"))
 		require.NoError(f.t, err, "the expected failure is absent; update docs/known-issues.md")
-		f.t.Skip("expected failure: the core does not repeat a removal, which could release the last copy of a file")
+		f.t.Skip("expected failure: the core repeats no transfer, which would give away the files that only the surviving history has")
 	})
 }

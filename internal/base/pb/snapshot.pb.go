@@ -404,8 +404,10 @@ type SnapshotState struct {
 	LastProjectMarkIndex uint64 `protobuf:"varint,241,opt,name=last_project_mark_index,json=lastProjectMarkIndex,proto3" json:"last_project_mark_index,omitempty"`
 	// Log index of the last entry that archived a version.
 	LastArchiveIndex uint64 `protobuf:"varint,300,opt,name=last_archive_index,json=lastArchiveIndex,proto3" json:"last_archive_index,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A copy whose has_project_item was set before this log index stays until its owner releases it.
+	KeptMarkIndex uint64 `protobuf:"varint,242,opt,name=kept_mark_index,json=keptMarkIndex,proto3" json:"kept_mark_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotState) Reset() {
@@ -518,6 +520,13 @@ func (x *SnapshotState) GetLastProjectMarkIndex() uint64 {
 func (x *SnapshotState) GetLastArchiveIndex() uint64 {
 	if x != nil {
 		return x.LastArchiveIndex
+	}
+	return 0
+}
+
+func (x *SnapshotState) GetKeptMarkIndex() uint64 {
+	if x != nil {
+		return x.KeptMarkIndex
 	}
 	return 0
 }
@@ -1071,6 +1080,8 @@ type MarkProjectItemsCommand struct {
 	HasProjectItem bool           `protobuf:"varint,2,opt,name=has_project_item,json=hasProjectItem,proto3" json:"has_project_item,omitempty"`
 	// For which a copy stays after its mark is cleared.
 	RetentionPeriodNs int64 `protobuf:"varint,3,opt,name=retention_period_ns,json=retentionPeriodNs,proto3" json:"retention_period_ns,omitempty"`
+	// Sets SnapshotState.kept_mark_index.
+	KeepsMarkedCopies bool `protobuf:"varint,4,opt,name=keeps_marked_copies,json=keepsMarkedCopies,proto3" json:"keeps_marked_copies,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1124,6 +1135,13 @@ func (x *MarkProjectItemsCommand) GetRetentionPeriodNs() int64 {
 		return x.RetentionPeriodNs
 	}
 	return 0
+}
+
+func (x *MarkProjectItemsCommand) GetKeepsMarkedCopies() bool {
+	if x != nil {
+		return x.KeepsMarkedCopies
+	}
+	return false
 }
 
 // ArchiveVersionsCommand holds the copies of entries. DurabilityResult.absent_indexes has those that are not saved.
@@ -2379,7 +2397,7 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\x10last_activity_ns\x18\b \x01(\x03R\x0elastActivityNs\x12,\n" +
 	"\x12first_claimed_path\x18\x14 \x01(\fR\x10firstClaimedPath\x12*\n" +
 	"\x11last_claimed_path\x18\x15 \x01(\fR\x0flastClaimedPath\x12.\n" +
-	"\x13claims_only_entries\x18\x16 \x01(\bR\x11claimsOnlyEntries\"\xb6\x04\n" +
+	"\x13claims_only_entries\x18\x16 \x01(\bR\x11claimsOnlyEntries\"\xe5\x04\n" +
 	"\rSnapshotState\x12(\n" +
 	"\x10last_snapshot_id\x18\x01 \x01(\x04R\x0elastSnapshotId\x12\"\n" +
 	"\rlast_stage_id\x18\x02 \x01(\x04R\vlastStageId\x129\n" +
@@ -2393,7 +2411,8 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"\x11first_snapshot_ns\x18\t \x01(\x03R\x0ffirstSnapshotNs\x12)\n" +
 	"\x10last_sweep_index\x18\xf0\x01 \x01(\x04R\x0elastSweepIndex\x126\n" +
 	"\x17last_project_mark_index\x18\xf1\x01 \x01(\x04R\x14lastProjectMarkIndex\x12-\n" +
-	"\x12last_archive_index\x18\xac\x02 \x01(\x04R\x10lastArchiveIndex\"n\n" +
+	"\x12last_archive_index\x18\xac\x02 \x01(\x04R\x10lastArchiveIndex\x12-\n" +
+	"\x0fkept_mark_index\x18\xf2\x01 \x01(\x04B\x04\x88\xb5\x18\x05R\rkeptMarkIndex\"n\n" +
 	"\vPathRelease\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12!\n" +
 	"\fis_overtaken\x18\x02 \x01(\bR\visOvertaken\x12(\n" +
@@ -2434,11 +2453,12 @@ const file_fedstore_v1_snapshot_proto_rawDesc = "" +
 	"partHashes\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
 	"\x06traces\x18\x03 \x03(\fR\x06traces\x12!\n" +
-	"\tstripe_id\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x03R\bstripeId\"\xa3\x01\n" +
+	"\tstripe_id\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x03R\bstripeId\"\xd9\x01\n" +
 	"\x17MarkProjectItemsCommand\x12.\n" +
 	"\x05files\x18\x01 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12(\n" +
 	"\x10has_project_item\x18\x02 \x01(\bR\x0ehasProjectItem\x12.\n" +
-	"\x13retention_period_ns\x18\x03 \x01(\x03R\x11retentionPeriodNs\"\x91\x01\n" +
+	"\x13retention_period_ns\x18\x03 \x01(\x03R\x11retentionPeriodNs\x124\n" +
+	"\x13keeps_marked_copies\x18\x04 \x01(\bB\x04\x88\xb5\x18\x05R\x11keepsMarkedCopies\"\x91\x01\n" +
 	"\x16ArchiveVersionsCommand\x12.\n" +
 	"\x05files\x18\x01 \x03(\v2\x18.fedstore.v1.FileVersionR\x05files\x12\x1f\n" +
 	"\vsnapshot_id\x18\x02 \x01(\x04R\n" +

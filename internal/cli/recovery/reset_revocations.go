@@ -36,8 +36,8 @@ func (s stoppedCore) saveRevocations() (note string, _ error) {
 	}
 	switch {
 	case latest != nil:
-		return "\nif this undoes a restore, the core repeats the revocations since then; repeat removals from projects, " +
-			"unpublications and other restrictions yourself", latest.Save(s.State)
+		return "\nif this undoes a restore, the core repeats the revocations, removals from projects and unpublications since then; " +
+			"repeat transfers, expulsions and other restrictions yourself", latest.Save(s.State)
 	case readErr != nil:
 		note = "\na reset replica is unreadable (" + names.EscapeText(readErr.Error()) + "); if this undoes a restore, repeat every " +
 			"revocation since then"

@@ -21,10 +21,9 @@ revocations of credentials once.
 because that also revokes the name. A grant that was revoked and given again there stays revoked.
 
 **Open.** Access is back from the surviving majority's return until a reset core has caught up; nobody else has the entries.
-Removals from projects are not repeated, because they can release the last copy of a file that the undone history added
-again. Neither are unpublications, narrowed grants, transfers and expulsions. `core reset` says to repeat them.
+Removals from projects and unpublications were [added later](undone_restore_returns_removed_files.md).
 
-**Test.** `TestUndoneRestoreKeepsItsRevocations`; `TestUndoneRestoreKeepsItsRemovals` is an expected failure.
+**Test.** `TestUndoneRestoreKeepsItsRevocations`.
 
 **What a tester (a model) then found.** The fix misses a site's `guest forbid`, a `revoke` by a manager whom only the undone history appointed, and the revocations of a
 site whose own core did not follow the restore. It also takes the creation of a user for a revocation, which ends her valid profile; that is new, and less harmful than

@@ -8,10 +8,12 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/kv"
+	"github.com/fedstore/fedstore/internal/base/logcommand"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/statedir"
@@ -33,6 +35,7 @@ const (
 type List struct {
 	Grants      []sharing.Revocation    `json:"grants"`
 	Credentials []membership.Revocation `json:"credentials"`
+	Removals    []sharing.Removal       `json:"removals"`
 }
 
 // ReadList returns what the core of siteName would have to repeat of the access state in reader.
@@ -42,12 +45,13 @@ func ReadList(reader kv.Reader, siteName string) (*List, error) {
 		policy, err := sharing.GetSiteGuestPolicy(reader, site)
 		return policy == pb.GuestPolicy_GUEST_POLICY_FORBIDDEN, err
 	})
-	return &List{grants, credentials}, cmp.Or(grantErr, err)
+	removals, removalErr := sharing.ListRemovals(reader)
+	return &List{grants, credentials, removals}, cmp.Or(grantErr, err, removalErr)
 }
 
 // Save replaces the state file, or removes it if l is empty.
 func (l *List) Save(state *statedir.Store) error {
-	if len(l.Grants)+len(l.Credentials) == 0 {
+	if len(l.Grants)+len(l.Credentials)+len(l.Removals) == 0 {
 		return state.Remove(stateFileName)
 	}
 	encoded, err := json.Marshal(l)
@@ -68,7 +72,7 @@ func RepeatSaved(ctx context.Context, runtime *node.Runtime, replica *consensus.
 		return
 	}
 	for range timing.Repeat(ctx, retryInterval, timing.Immediately, timing.FixedDelay) {
-		if r.waitLinearizable(ctx) != nil {
+		if r.waitLinearizable(ctx, raftgroup.Access) != nil {
 			continue
 		}
 		err := errors.Join(r.repeatPending(ctx), r.pending.Save(runtime.State))
@@ -85,14 +89,14 @@ type repeater struct {
 	pending List
 }
 
-func (r *repeater) waitLinearizable(ctx context.Context) error {
+func (r *repeater) waitLinearizable(ctx context.Context, group raftgroup.ID) error {
 	ctx, cancel := context.WithTimeout(ctx, consensusTimeout)
 	defer cancel()
-	return r.replica.WaitLinearizable(ctx, raftgroup.Access)
+	return r.replica.WaitLinearizable(ctx, group)
 }
 
 // repeatPending skips the revocations that the replica's history has, or that precede its restore, which suspends access.
-// The credentials come last, since a disabled user revokes no grant.
+// The credentials follow the grants, since a disabled user revokes none. The removals wait for the other Raft groups.
 func (r *repeater) repeatPending(ctx context.Context) error {
 	appliedIndex := r.replica.GetAppliedIndex(raftgroup.Access)
 	for ; len(r.pending.Grants) > 0; r.pending.Grants = r.pending.Grants[1:] {
@@ -108,24 +112,47 @@ func (r *repeater) repeatPending(ctx context.Context) error {
 			return err
 		}
 	}
-	for ; len(r.pending.Credentials) > 0; r.pending.Credentials = r.pending.Credentials[1:] {
-		if !raftgroup.IsLaterHistory(r.pending.Credentials[0].LogIndex, appliedIndex) {
-			continue
-		}
-		command, err := r.pending.Credentials[0].FindCommand(r.replica.GetReader(raftgroup.Access))
-		if command != nil {
-			err = r.proposeCommand(ctx, command)
-		}
-		if err != nil {
-			return err
+	if err := r.repeatCredentials(ctx, appliedIndex); err != nil {
+		return err
+	}
+	for ; len(r.pending.Removals) > 0; r.pending.Removals = r.pending.Removals[1:] {
+		if removal := r.pending.Removals[0]; raftgroup.IsLaterHistory(removal.LogIndex, appliedIndex) {
+			if err := r.repeatRemoval(ctx, removal); err != nil {
+				return err
+			}
 		}
 	}
-	return nil
+	return r.repeatCredentials(ctx, appliedIndex)
+}
+
+// repeatCredentials postpones the disabling of each user for whom a pending removal may act.
+func (r *repeater) repeatCredentials(ctx context.Context, appliedIndex uint64) (err error) {
+	r.pending.Credentials = slices.DeleteFunc(r.pending.Credentials, func(revocation membership.Revocation) bool {
+		if !raftgroup.IsLaterHistory(revocation.LogIndex, appliedIndex) {
+			return true
+		}
+		address := revocation.Name + "@" + revocation.Site
+		needsUser := func(removal sharing.Removal) bool { return removal.User == address || removal.Owner == address }
+		if err != nil || revocation.IsDisabling && slices.ContainsFunc(r.pending.Removals, needsUser) {
+			return false
+		}
+		var command *pb.AccessCommand
+		if command, err = revocation.FindCommand(r.replica.GetReader(raftgroup.Access)); command != nil {
+			err = r.proposeCommand(ctx, command)
+		}
+		return err == nil
+	})
+	return err
 }
 
 // proposeCommand returns nil for a command that the surviving history rejects, as it would have rejected the original.
 // The local replica then includes an accepted command.
 func (r *repeater) proposeCommand(ctx context.Context, command *pb.AccessCommand) error {
+	// Waiting for an upgrade would hold back the other revocations.
+	if _, err := logcommand.Encode(command, r.replica.GetVersion(raftgroup.Access)); err != nil {
+		r.runtime.Logger.Warn("a revocation of an undone restore is rejected", "command", command.String(), "error", err)
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, consensusTimeout)
 	defer cancel()
 	result, err := r.replica.Propose(ctx, consensus.Proposal{Group: raftgroup.Access, Message: command})

@@ -117,6 +117,11 @@ func (r Revocation) ListCommands(reader kv.Reader, readIndex uint64, deadline ti
 	return commands, nil
 }
 
+// isSameName reports whether access, of another history, is the name of r or its owner's repetition of that.
+func (r Revocation) isSameName(access *Access) bool {
+	return r.NameID == access.GetID() || r.Owner == access.getOwner()
+}
+
 // selectUser returns the owner if r.User, whose access is given, has no right to repeat r: only the other history may have
 // appointed or added that user. Another owner's name that is merely equal is left to reject r.User.
 func (r Revocation) selectUser(reader kv.Reader, access *Access) (string, error) {
@@ -128,7 +133,7 @@ func (r Revocation) selectUser(reader kv.Reader, access *Access) (string, error)
 	// A manager of a collection only revokes.
 	hasRight := access.Role == RoleOwner || access.Role == RoleManager && (access.Collection == nil || r.Action == "revoke") ||
 		access.Group != nil && r.Action == "revoke" && r.User == r.TargetUser
-	if isSameName := r.NameID == access.GetID() || r.Owner == access.getOwner(); isSameName && (isRefused || !hasRight) {
+	if r.isSameName(access) && (isRefused || !hasRight) {
 		return access.getOwner(), nil
 	}
 	return r.User, nil

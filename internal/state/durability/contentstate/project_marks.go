@@ -100,6 +100,9 @@ func (u *collectionUpdate) markProjectItems(command *pb.MarkProjectItemsCommand)
 	if err != nil {
 		return err
 	}
+	if command.KeepsMarkedCopies {
+		u.state.KeptMarkIndex = u.Entry.Index
+	}
 	for _, file := range command.Files {
 		durableCopy, err := GetCopy(u.Tx, u.collectionID, file.Path, file.Hash)
 		switch {
@@ -123,7 +126,7 @@ func (u *collectionUpdate) setProjectMark(durableCopy *pb.DurableCopy) error {
 	return errors.Join(u.SetValue(key, keyspace.AppendNumbers(nil, u.Entry.Index)), u.CancelRelease(durableCopy), u.SaveCopy(durableCopy))
 }
 
-// clearProjectMark leaves durableCopy to a sweep after the retention period. If the mark preceded a restore, whose
+// clearProjectMark leaves durableCopy to a sweep after the retention period. If the mark preceded a restore or an undoing, whose
 // lost entries may have added other items, the copy stays until its owner releases it.
 func (u *collectionUpdate) clearProjectMark(durableCopy *pb.DurableCopy, retentionPeriodNanos int64) error {
 	key := encodeProjectMarkKey(u.collectionID, durableCopy.File)
@@ -132,7 +135,7 @@ func (u *collectionUpdate) clearProjectMark(durableCopy *pb.DurableCopy, retenti
 		return err
 	}
 	keepUntilNanos := int64(math.MaxInt64)
-	if found && keyspace.DecodeFinalNumber(markIndex) >= stripestate.GetRestoreLogIndex(u.Header.Restores) {
+	if found && keyspace.DecodeFinalNumber(markIndex) >= max(stripestate.GetRestoreLogIndex(u.Header.Restores), u.state.KeptMarkIndex) {
 		keepUntilNanos = u.getDeletionTime(retentionPeriodNanos)
 		err = u.scheduleSweep(u.collectionID, keepUntilNanos)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/principal"
+	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/network/transport"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 )
@@ -80,16 +81,18 @@ func (s *Service) UnpublishCollection(ctx context.Context, message *pb.ChangeNam
 		return nil, err
 	}
 	// Readers already ignore the entries of an unpublished collection; this frees their space.
-	if err := clearCollection(ctx, s.core, result.Collection); err != nil {
+	if err := ClearCollection(ctx, s.core.Replica, result.Collection); err != nil {
 		return nil, err
 	}
 	return &pb.ChangeNameResponse{Positions: []*pb.Position{position}}, nil
 }
 
-// clearCollection deletes the entries of the collection's earlier incarnations, and fences the batches from before
+// ClearCollection deletes the entries of the collection's earlier incarnations, and fences the batches from before
 // its last move.
-func clearCollection(ctx context.Context, core *view.Core, collection *pb.Collection) error {
+func ClearCollection(ctx context.Context, replica *consensus.Node, collection *pb.Collection) error {
 	target := &pb.IndexIncarnation{PublisherId: collection.PublisherId, CollectionId: collection.Id, Incarnation: collection.Incarnation}
 	target.MoveCount = collection.MoveCount
-	return core.ProposeIndex(ctx, collection.Shard, &pb.IndexCommand{Command: &pb.IndexCommand_ClearCollection{ClearCollection: target}})
+	command := &pb.IndexCommand{Command: &pb.IndexCommand_ClearCollection{ClearCollection: target}}
+	_, err := replica.Propose(ctx, view.NewIndexProposal(collection.Shard, command))
+	return err
 }

@@ -45,7 +45,7 @@ func (s *Service) RegisterCollection(ctx context.Context, message *pb.RegisterCo
 	}
 	// An interrupted unpublish may have left entries, and the agent before a move may have batches on their way.
 	if result.Collection.Incarnation > 0 || result.Collection.MoveCount > 0 {
-		if err := clearCollection(ctx, s.core, result.Collection); err != nil {
+		if err := ClearCollection(ctx, s.core.Replica, result.Collection); err != nil {
 			return nil, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/base/version"
+	"github.com/fedstore/fedstore/internal/consensus"
 	"github.com/fedstore/fedstore/internal/server/core/archived"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
@@ -33,17 +34,23 @@ func recordReplacedVersions(ctx context.Context, core *view.Core, name string) e
 	} else if err != nil {
 		return err
 	}
+	return RecordReplacedPaths(ctx, core.Replica, collection)
+}
+
+// RecordReplacedPaths is recordReplacedVersions for a caller that is authorized.
+func RecordReplacedPaths(ctx context.Context, replica *consensus.Node, collection *pb.Collection) (err error) {
 	shardID := raftgroup.GetIndexID(collection.Shard)
-	if core.Replica.GetVersion(shardID) < version.V5 {
+	if replica.GetVersion(shardID) < version.V5 {
 		return nil
 	}
 	// The replacements precede the activation that this replica of the shard has applied.
 	for start := []byte{}; start != nil && err == nil; {
 		target := &pb.IndexIncarnation{CollectionId: collection.Id, PublisherId: collection.PublisherId}
 		target.ReplacedPaths, start, err = archived.ListReplacedPaths(
-			core.GetShardReader(collection), core.Replica.GetReader(raftgroup.Durability), collection.Id, start)
+			replica.GetReader(shardID), replica.GetReader(raftgroup.Durability), collection.Id, start)
 		if err = errors.Join(err, ctx.Err()); err == nil && len(target.ReplacedPaths) > 0 {
-			err = core.ProposeIndex(ctx, collection.Shard, &pb.IndexCommand{Command: &pb.IndexCommand_ClearCollection{ClearCollection: target}})
+			command := &pb.IndexCommand{Command: &pb.IndexCommand_ClearCollection{ClearCollection: target}}
+			_, err = replica.Propose(ctx, view.NewIndexProposal(collection.Shard, command))
 		}
 	}
 	return err

@@ -1,0 +1,28 @@
+# Undoing a restore returns removed files and unpublished collections
+
+**Found by** the author of [the first fix](undone_restore_revives_revoked_access.md) (a model), which left it open.
+
+**Symptom.** After `project remove` or `unpublish` in a restored history and the undoing of that, grantees read the files again.
+
+**Cause.** The cores repeated no removal, because one can release a last copy: the surviving history may keep a pruned version only for
+that project, while the undone one had a snapshot or another item of it.
+
+| Option | Result |
+|---|---|
+| Skip a path that the undone history added again | Not built. It misses a snapshot that only the surviving history has pruned, and would return an unredacted version |
+| Skip a removal if a collection has such copies | Used only if the surviving history has version 4. The files return |
+| **Keep those copies until `unprotect`, as a restore does, and then remove** | Chosen. One entry for each collection that has any |
+
+**Fix.** `core reset` also saves the removals, and the unpublications that no `publish` has followed. A core repeats those of names with the same ID
+or owner. A withdrawal from tags cannot be undone, so it skips three cases: a removal and addition that only repeated what the restore had lost; a
+removal during the suspension by a user whose credentials the surviving history has revoked since; and one from a project with tags by a manager
+who has no role there.
+
+**Cost.** Pruned versions that a project of those collections pinned at the time stay after their last pin, until `unprotect`. A path that was removed and
+added again must be added again. A copy whose snapshot was pruned seconds before the repetition has no mark yet, and goes at the date that the prune gave.
+
+**Open.** Transfers are not repeated: the surviving name may have files that its owner never gave away. Neither are deleted tags, which could not return,
+nor expulsions, which need approvals that are bound to the state. Nothing was built for these; `TestUndoneRestoreKeepsItsTransfers` is an expected failure.
+
+**Tests.** `TestUndoneRestoreKeepsItsRemovals` was the expected failure. `TestUndoneRestoreKeepsItsUnpublications`, `TestRepeatedRemovalReleasesNoLastCopy`
+and `TestUndoneRepetitionOfALostRemovalSparesLaterTags` each failed in a build without their rule. `TestRemovalByARevivedProfileIsNotRepeated` has both outcomes.
