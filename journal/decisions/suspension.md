@@ -53,8 +53,8 @@ confirmation under that index, so the next restore voids all confirmations and a
 
 - An agent of 6960906 does not know of the suspension. It scans, the core refuses each batch, and that ends its epoch.
 - A confirmation by sites asks no agent, so a lost narrowing binds nothing until that agent runs again.
-- The former agent of a transferred collection repeats its regions, but not its exclusions, so the new owner can list names that were
-  excluded after the backup. No rule below was built:
+- The former agent of a transferred collection repeats its regions, but not its exclusions, so the restore
+  [unpublishes it](../bugs/restore/transferred_collection_lists_excluded_names.md) if those may have changed. No rule below was built:
 
   | Rule | Why not |
   |---|---|

@@ -44,17 +44,56 @@ func TestWithdrawalByARevivedProfileIsReversible(t *testing.T) {
 	})
 }
 
-// An expected failure: see journal/leads/restore.md.
 func TestNewOwnerListsNoNameThatWasExcludedSinceTheBackup(t *testing.T) {
 	t.Parallel()
 	runInVirtualTime(t, func(t *testing.T, f *federation) {
 		const newOwnerSite = "site04"
+		unchangedRoot := f.WriteFiles(t, "unchanged", map[string][]byte{"file": nil, "other": nil})
+		f.runAs(ownerSite, "publish", unchangedRoot, "--name", "unchanged", "--exclude", "other")
+		f.runAs(ownerSite, "grant", "data", sim.GetUser(readerSite))
 		backup := f.takeBackup()
 		f.runAs(ownerSite, "publish", f.root, "--name", "data", "--exclude", "other")
-		f.runAs(ownerSite, "transfer", "data", sim.GetUser(newOwnerSite))
+		for _, name := range []string{"data", "unchanged"} {
+			f.runAs(ownerSite, "transfer", name, sim.GetUser(newOwnerSite))
+		}
 		f.restoreBackup(backup)
 		f.confirmSites(allSites...)
-		require.Contains(t, string(f.runAs(newOwnerSite, "ls", "data:").Stdout), "other", "the expected failure is absent; update docs/known-issues.md")
-		t.Skip("expected failure: only the former agent knows the exclusion, and it may not write the index")
+		listNames := func(site string) string {
+			result, _ := f.RunCommand(t.Context(), f.GetUserProfile(site), "ls", "data:")
+			return string(result.Stdout)
+		}
+		require.NotContains(t, listNames(newOwnerSite), "other")
+		f.runAs(newOwnerSite, "restore", "confirm", "--keep-sharing")
+		require.NotContains(t, listNames(newOwnerSite), "other")
+		require.NotContains(t, listNames(readerSite), "other")
+		f.RequireExit(t, exitDenied, f.GetUserProfile(readerSite), "cat", "data:other")
+		f.runAs(newOwnerSite, "stat", "unchanged:file")
+		require.Equal(t, "shared", string(f.runAs(newOwnerSite, "cat", "data:file", "--snapshot", "1").Stdout))
+
+		f.runAs(newOwnerSite, "publish", f.root, "--name", "data", "--move", "--exclude", "other")
+		require.Equal(t, "shared", string(f.runAs(readerSite, "cat", "data:file").Stdout))
+		require.NotContains(t, listNames(readerSite), "other")
+	})
+}
+
+// An expected failure: see journal/leads/restore.md.
+func TestCollectionThatWasPublishedAgainIsListedWithoutItsAgent(t *testing.T) {
+	t.Parallel()
+	runInVirtualTime(t, func(t *testing.T, f *federation) {
+		backup := f.takeBackup()
+		f.runAs(ownerSite, "unpublish", "data")
+		f.runAs(ownerSite, "publish", f.root, "--name", "data")
+		require.NoError(t, f.KillTarget(t.Context(), ownerSite+"-agent"))
+		f.restoreBackup(backup)
+		f.confirmSites(allSites...)
+		f.runAs(ownerSite, "restore", "confirm", "--keep-sharing", "--without-agent")
+		result, _ := f.RunCommand(t.Context(), f.GetUserProfile(ownerSite), "stat", "data:file")
+		require.Equal(t, exitDenied, result.ExitCode, "the expected failure is absent; update docs/known-issues.md")
+		require.NoError(t, f.StartTarget(t.Context(), ownerSite+"-agent"))
+		simtest.WaitUntil(t, func() error {
+			_, err := f.RunCommand(t.Context(), f.GetUserProfile(ownerSite), "stat", "data:file")
+			return err
+		})
+		t.Skip("expected failure: the registry lists the unpublication, and only the agent knows the later options")
 	})
 }

@@ -967,9 +967,11 @@ type NameChange struct {
 	// identifies it in a history that has it under another ID.
 	RegistrationDigest []byte `protobuf:"bytes,5,opt,name=registration_digest,json=registrationDigest,proto3" json:"registration_digest,omitempty"`
 	// Of a move to another agent: the collection's new move count.
-	MoveCount     uint64 `protobuf:"varint,6,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MoveCount uint64 `protobuf:"varint,6,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
+	// Of a transfer of a collection with exclusions: the log index of the last change of its options.
+	RegistrationIndex uint64 `protobuf:"varint,7,opt,name=registration_index,json=registrationIndex,proto3" json:"registration_index,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NameChange) Reset() {
@@ -1040,6 +1042,13 @@ func (x *NameChange) GetRegistrationDigest() []byte {
 func (x *NameChange) GetMoveCount() uint64 {
 	if x != nil {
 		return x.MoveCount
+	}
+	return 0
+}
+
+func (x *NameChange) GetRegistrationIndex() uint64 {
+	if x != nil {
+		return x.RegistrationIndex
 	}
 	return 0
 }
@@ -1363,7 +1372,7 @@ const file_fedstore_v1_site_registry_proto_rawDesc = "" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1e\n" +
 	"\n" +
 	"ciphertext\x18\x03 \x01(\fR\n" +
-	"ciphertext\"\xdd\x01\n" +
+	"ciphertext\"\x92\x02\n" +
 	"\n" +
 	"NameChange\x12\x17\n" +
 	"\aname_id\x18\x01 \x01(\x04R\x06nameId\x12\x1b\n" +
@@ -1372,7 +1381,8 @@ const file_fedstore_v1_site_registry_proto_rawDesc = "" +
 	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x125\n" +
 	"\x13registration_digest\x18\x05 \x01(\fB\x04\x88\xb5\x18\x04R\x12registrationDigest\x12#\n" +
 	"\n" +
-	"move_count\x18\x06 \x01(\x04B\x04\x88\xb5\x18\x04R\tmoveCount\"V\n" +
+	"move_count\x18\x06 \x01(\x04B\x04\x88\xb5\x18\x04R\tmoveCount\x123\n" +
+	"\x12registration_index\x18\a \x01(\x04B\x04\x88\xb5\x18\x05R\x11registrationIndex\"V\n" +
 	"\x0eSkippedIndexes\x12\x1f\n" +
 	"\vknown_index\x18\x01 \x01(\x04R\n" +
 	"knownIndex\x12#\n" +

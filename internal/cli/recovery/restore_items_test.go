@@ -45,3 +45,25 @@ func TestProjectIsIncompleteIfALaterShardHasPrunedItsItems(t *testing.T) {
 	require.NoError(t, groups.adaptShard(shardID, shard, entry))
 	require.Empty(t, listIncomplete(), "a second restore loses nothing")
 }
+
+// An expected failure: see journal/leads/restore.md.
+func TestProjectIsIncompleteIfVersion3HasPrunedItsItems(t *testing.T) {
+	log, shard, shardID := newAccessLog(t), kv.NewMemory(), raftgroup.GetIndexID(0)
+	stage := &pb.ProjectStage{
+		Id: 2, CollectionIds: []uint64{log.publishCollection().Id}, Positions: []*pb.Position{{Group: shardID, Index: 5}},
+	}
+	project := log.applyCommand("study", &pb.SharingCommand{Command: &pb.SharingCommand_PublishStage{PublishStage: stage}}).Project
+	command, err := proto.Marshal(&pb.IndexCommand{Command: &pb.IndexCommand_PruneItems{PruneItems: &pb.IndexPruning{
+		Mark: &pb.IndexPruneMark{ProjectId: project.Id}, Items: []*pb.IndexPruning_Item{{}},
+	}}})
+	require.NoError(t, err)
+	_, err = index.Apply(shard, kv.LogEntry{Index: 9, Version: version.V3, Command: command})
+	require.NoError(t, err)
+	groups := make(restoredGroups, shardID+1)
+	groups[raftgroup.Access].Reader = log.state
+	groups[shardID].Reader, groups[shardID].Applied = shard, &pb.RaftAppliedState{Index: 9}
+	names, err := backup.ListIncompleteProjects(groups)
+	require.NoError(t, err)
+	require.Empty(t, names, "the expected failure is absent; update docs/known-issues.md")
+	t.Skip("expected failure: a pruning of version 3 has no project version")
+}

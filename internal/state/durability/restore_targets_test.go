@@ -341,3 +341,20 @@ func TestRestoreRecordsTheSitesOfItsBackup(t *testing.T) {
 		require.Equal(t, expected, stripestate.IsAtLaterSite(header.Restores, stripe.Id, &pb.Group{Site: "later"}))
 	}
 }
+
+// An expected failure: see journal/leads/restore.md.
+func TestRestoreFindsContentThatVersion3LinkedToADuplicate(t *testing.T) {
+	f, file := blobFixture{newRegionFixture(t, version.V3)}, newFile("a", 10)
+	sourceID := f.saveInFormat(1, file)
+	backup := f.state.Clone()
+	laterID := f.saveBlobs(wideRegion, renameFile(file, "b"))
+	f.damageGroups(sourceID, 3)
+	link := &pb.LinkCopiesRequest{SessionId: 1, Files: []*pb.FileVersion{file}, Purpose: pb.SessionPurpose_SESSION_PURPOSE_PROJECT}
+	f.requireApplied(contentstate.NewLinkCommand(file.CollectionId, wideRegion, link))
+	f.deleteReplacedStripes()
+	require.Equal(t, []uint64{laterID}, f.listStripeIDs(file))
+	require.Nil(t, f.getStripe(sourceID))
+	f.restoreWithTargets(backup, sourceID)
+	require.Equal(t, []uint64{sourceID}, f.listStripeIDs(file), "the expected failure is absent; update docs/known-issues.md")
+	t.Skip("expected failure: version 3 marked no stripe of a duplicate, so no store has a copy of its manifest")
+}

@@ -22,12 +22,17 @@ const registrationDigestSize = 16
 
 // recordNameChange lets every node tell a restore of a transfer from owner, or of an unpublication or move by owner.
 func (m *mutation) recordNameChange(owner string, change *pb.NameChange) error {
-	if m.entry.Version >= version.V4 && change.NewOwner != "" && raftgroup.IsLaterHistory(change.NameId, 0) {
+	if m.entry.Version >= version.V4 && change.NewOwner != "" {
 		collection := &pb.Collection{}
-		if found, err := kv.GetMessage(m.tx, makeKey(tableCollection, change.NameId), collection); err != nil {
-			return err
-		} else if found {
+		found, err := kv.GetMessage(m.tx, makeKey(tableCollection, change.NameId), collection)
+		if found && raftgroup.IsLaterHistory(change.NameId, 0) {
 			change.RegistrationDigest = hashRegistration(collection)
+		}
+		if err == nil && m.entry.Version >= version.V5 && len(collection.Excludes) > 0 {
+			change.RegistrationIndex, err = GetRegistrationIndex(m.tx, collection.Id)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	_, site, _ := strings.Cut(owner, "@")
@@ -207,7 +212,8 @@ func (n *NameMerger) repeatCollectionChange(change *pb.NameChange) (err error) {
 	}
 	switch {
 	case change.NewOwner != "":
-		err = errors.Join(n.newMutation(change).deleteGrant(&Access{Name: collection.Name, Collection: collection}, change.NewOwner),
+		err = errors.Join(n.unpublishOutdatedCollection(collection, change),
+			n.newMutation(change).deleteGrant(&Access{Name: collection.Name, Collection: collection}, change.NewOwner),
 			n.moveName(collection.Name, &collection.Owner, change.NewOwner))
 	case change.MoveCount != 0 && change.MoveCount <= collection.MoveCount:
 		return nil
@@ -226,6 +232,19 @@ func (n *NameMerger) repeatCollectionChange(change *pb.NameChange) (err error) {
 	}
 	_, saveError := n.newMutation(change).saveCollection(collection, record)
 	return errors.Join(err, saveError)
+}
+
+// unpublishOutdatedCollection precedes the repetition of transfer. The restored index may have files that were excluded
+// before that, and the former owner's agent can no longer delete them.
+func (n *NameMerger) unpublishOutdatedCollection(collection *pb.Collection, transfer *pb.NameChange) error {
+	restoredIndex, err := GetRegistrationIndex(n.Tx, collection.Id)
+	if err != nil || restoredIndex >= transfer.RegistrationIndex || collection.Unpublished || collection.Owner == transfer.NewOwner {
+		return err
+	}
+	collection.Unpublished, collection.Incarnation = true, collection.Incarnation+1
+	n.descriptions = append(n.descriptions, fmt.Sprintf("collection %s is unpublished, because its exclusions may have changed before its transfer",
+		collection.Name))
+	return n.newMutation(transfer).appendHistory(collection.Id, &pb.AuditRecord{Action: "unpublish", Name: collection.Name})
 }
 
 func (n *NameMerger) repeatProjectTransfer(change *pb.NameChange) error {
