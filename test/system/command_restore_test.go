@@ -248,6 +248,12 @@ func (w *world) revertState(backup savedBackup) state {
 			current[newPathFact(kindFormer, collection, kindUnpublished)] = isSet
 		}
 	}
+	// So does one that has lost a change of the exclusions before a transfer.
+	for _, key := range current.listFacts(kindTransferred) {
+		if exclusion := newFact(kindExcluded, key.name); current[exclusion] != "" || backup.state[exclusion] != "" {
+			current[newPathFact(kindFormer, key.name, kindUnpublished)] = isSet
+		}
+	}
 	// A survivor may know of a restriction, and not of its end.
 	for _, key := range current.listFacts(kindFormer) {
 		restriction := newFact(key.path, key.name)
