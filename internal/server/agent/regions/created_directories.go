@@ -137,6 +137,18 @@ func (t *creationTracker) isUnwatchedParent(path string, directory *createdDirec
 	return directory.isUnwatched && t.hasTrackedDescendant(path)
 }
 
+// omitLaterVisits deletes from observed the paths at and beneath which a followed directory has arrived from another tracked path.
+// That one must be recorded first, or its region would lose a conflict.
+func (t *creationTracker) omitLaterVisits(observed observedInodes) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, directory := range t.directoryByPath {
+		for _, laterPath := range directory.visitedPaths[min(1, len(directory.visitedPaths)):] {
+			maps.DeleteFunc(observed, func(path string, _ *inodeEntry) bool { return names.IsWithin([]byte(path), []byte(laterPath)) })
+		}
+	}
+}
+
 func (t *creationTracker) listDirectories() map[string]*createdDirectory {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -188,13 +200,21 @@ func (p *Policy) recordCreatedDirectories(ctx context.Context, scannedByPath map
 			recordedPaths = append(recordedPaths, visitedPath)
 		}
 	}
-	if len(recordedPaths) > 0 {
-		if err := p.recordInodes(ctx, nil, p.readInodes(ctx, addAncestors(recordedPaths))); err != nil {
-			return err
-		}
-	}
 	tracker.deleteDirectories(directoryByPath)
-	return nil
+	if len(recordedPaths) == 0 {
+		return nil
+	}
+	return p.recordInodes(ctx, nil, p.readPresentInodes(ctx, addAncestors(recordedPaths)))
+}
+
+// readPresentInodes is readInodes without what omitLaterVisits deletes.
+func (p *Policy) readPresentInodes(ctx context.Context, paths []string) observedInodes {
+	observed := p.readInodes(ctx, paths)
+	if len(observed) > 0 {
+		dataset.FlushEvents()
+		p.service.getCreationTracker(p.collection.Name).omitLaterVisits(observed)
+	}
+	return observed
 }
 
 // inferRenameSource returns at most one path: that of a restricted directory beneath parents which renamed may have been. It returns

@@ -82,3 +82,14 @@ func TestRenameSourceIsInferredOnlyWithoutContradiction(t *testing.T) {
 	require.Empty(t, history.selectRenameSource(newDirectory("done", 3), candidates, observed), "the regions differ")
 	require.Empty(t, history.selectRenameSource(newDirectory("s/done", 5), candidates, observed), "the target excludes the region")
 }
+
+func TestLaterPathOfAFollowedDirectoryIsNotRecordedBeforeItsFirst(t *testing.T) {
+	tracker := (&Service{}).getCreationTracker(collectionName)
+	tracker.setTrackedPaths([]string{"e", "e/a", "n"})
+	for _, event := range []dataset.Event{{Path: "n", IsCreation: true}, {Path: "n", RenameID: 1}, {Path: "e", RenameID: 1, IsRenameTarget: true}} {
+		tracker.observeEvent(event)
+	}
+	observed := observedInodes{"e": {}, "e/a": {}, "n": nil}
+	tracker.omitLaterVisits(observed)
+	require.Equal(t, observedInodes{"n": nil}, observed)
+}

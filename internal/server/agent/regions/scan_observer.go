@@ -78,7 +78,7 @@ func (o *scanObserver) recordChanges(ctx context.Context, completedTargets map[s
 	maps.DeleteFunc(o.directoryByPath, func(path string, _ *createdDirectory) bool { return !coversSubtree(completedTargets, path) })
 	// The earlier paths of a directory decide whether its present one conflicts with them.
 	err := o.recordCreatedDirectories(ctx, o.directoryByPath)
-	observed := o.readInodes(ctx, paths)
+	observed := o.readPresentInodes(ctx, paths)
 	if slices.ContainsFunc(paths, func(path string) bool { return observed[path] != nil && !isSameInode(o.tracked[path], observed[path]) }) {
 		err = errors.Join(err, o.recordInodes(ctx, nil, observed))
 	}
