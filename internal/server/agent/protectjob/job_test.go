@@ -61,6 +61,13 @@ func TestRecordedLinkTargetIsClaimedBeforeLinksAreRead(t *testing.T) {
 	require.EqualValues(t, 2+3, countClaimsBeforeReads(t, &pb.LinkTarget{Text: []byte("../target")}))
 }
 
+// An expected failure: see journal/bugs/links/hung_link_keeps_recorded_target_released.md.
+func TestTargetOfAnUnreadableLinkOfVersion3IsClaimed(t *testing.T) {
+	recordedCount := countClaimsBeforeReads(t, &pb.LinkTarget{Text: []byte("../target")})
+	require.Less(t, countClaimsBeforeReads(t, nil), recordedCount, "the expected failure is absent; update docs/known-issues.md")
+	t.Skip("expected failure: the index has only the hash of the link's text")
+}
+
 // countClaimsBeforeReads runs a project's protect of "d" that can read no link.
 func countClaimsBeforeReads(t *testing.T, linkTarget *pb.LinkTarget) int64 {
 	marks, federation := &markCounter{}, transporttest.NewFederation(t, site)
