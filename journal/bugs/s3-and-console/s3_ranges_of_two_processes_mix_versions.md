@@ -22,4 +22,8 @@ large file or pyarrow, gets 412 for an object that has changed, for up to 48 hou
 **What no gateway can fix.** Processes that each run `s3 credentials`, or each list the object before their range, send exactly the requests of two separate, correct
 jobs, of which the first was interrupted. Refusing the second would refuse every download of a changed object. Amazon S3 mixes those ranges too, and `If-Match` prevents it.
 
+**Failed attempt.** All keys of a user were made to share their records. The second process's range then got 412, but so did the first ranges of a new job with new keys, in
+`TestS3NeverMixesVersions` and `TestS3RangesSurviveSharedKeysAndRestart`, and nothing but `If-Match` could end that. Refusing only keys that were issued before the change was not built: the records have no
+time, and a process that starts after the change would still mix.
+
 **Tests.** `TestProcessesOfOneProfileDoNotMixRanges`, which fails without the mark, and `TestProcessKeysOfOneUserShareTheirRecordsUntilTheNextDayEnds`.
