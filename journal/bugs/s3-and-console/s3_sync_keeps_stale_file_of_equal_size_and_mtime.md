@@ -39,4 +39,4 @@ That costs at most 5.4 MB of keys and values for each collection, and CPU time a
 
 **Tests.** `TestEachContentOfAPathHasALaterSecond`, `TestReplacementOfADeletedArchivedFileHasALaterSecond`, `TestRepeatedSyncsLeaveTheCurrentContent`,
 `TestVersionTimesOutliveDeletionsLinksAndUnpublications`, and `TestReplacementOfADeletedFileHasALaterSecond`, which asserted the wrong times before the fix.
-`TestReplacementAfterManyDeletionsHasALaterSecond` ends with the expected failure.
+`TestReplacementAfterManyDeletionsHasALaterSecond` ends with the expected failure. `TestSyncNoticesAFileThatReturnsWithItsSizeAndMtime` runs the AWS CLI, and was seen to fail without the records.
