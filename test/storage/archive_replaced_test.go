@@ -138,3 +138,24 @@ func TestCatAndFetchRecordTheirReadPositions(t *testing.T) {
 		}
 	})
 }
+
+func TestAdditionSharesAReplacedVersionOnlyFromANamedSnapshot(t *testing.T) {
+	runFixture(t, newTopology(5), func(t *testing.T, f *fixture) {
+		const deletedPath = "runs/2025/a.raw"
+		expected := f.files[shreddedPath]
+		f.runAsOwner("archive", "lab:runs/2026")
+		f.runAsOwner("protect", "lab:")
+		f.shredOriginals()
+		f.runAsOwner("project", "create", "study")
+		f.runAsOwner("grant", "study", sim.GetUser(readerSite))
+		result, err := f.RunCommand(t.Context(), f.GetUserProfile(ownerSite), "project", "add", "study", "lab:"+shreddedPath)
+		require.Error(t, err)
+		require.Contains(t, string(result.Stderr), "overwritten before its deletion")
+		f.runAsOwner("project", "add", "study", "lab:runs")
+		shared := f.fetchFiles(readerSite, "study:")
+		require.Contains(t, shared, "lab/"+deletedPath)
+		require.NotContains(t, shared, "lab/"+shreddedPath)
+		f.runAsOwner("project", "add", "study", "lab:"+shreddedPath, "--snapshot", "0")
+		require.Equal(t, expected, f.fetchFiles(readerSite, "study:")["lab/"+shreddedPath])
+	})
+}

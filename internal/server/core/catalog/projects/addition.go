@@ -3,6 +3,7 @@ package projects
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
 	"github.com/fedstore/fedstore/internal/state/access/sharing"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
+	"github.com/fedstore/fedstore/internal/state/index"
 )
 
 func (s *Service) AddItems(ctx context.Context, message *pb.ProjectRequest) (*pb.ProjectResponse, error) {
@@ -142,12 +144,38 @@ func (s *itemSource) stageSelector(ctx context.Context, selected *selector, fall
 		switch {
 		case isCurrent:
 			return merge.addEntries(ctx, &pb.IndexRun{Prefix: selected.path})
-		case selected.isDurable:
+		case selectsDurableVersions(s.message):
 			addFile := func(file *pb.FileVersion) error { return merge.addFile(ctx, file) }
 			return s.scanDurableVersions(ctx, selected.path, addFile)
+		case selected.isDurable:
+			return merge.addDeletedFiles(ctx)
 		}
 		return nil
 	})
+}
+
+const replacedVersionReason = "was overwritten before its deletion, perhaps to redact it; --snapshot shares a saved version"
+
+// addDeletedFiles adds the selected path from the last snapshot that has it, except the versions of archived files that others
+// have replaced.
+func (m *itemMerge) addDeletedFiles(ctx context.Context) error {
+	lastHashes, err := index.NewLastHashCursor(m.view, m.collection.Id)
+	if err != nil {
+		return err
+	}
+	err = m.scanDurableVersions(ctx, m.selected.path, func(file *pb.FileVersion) error {
+		lastHash, err := lastHashes.FindHash(file.Path)
+		if err != nil {
+			return err
+		}
+		if lastHash == nil || file.Type.IsDirectory() || bytes.Equal(lastHash, file.Hash) {
+			return m.addFile(ctx, file)
+		}
+		m.selected.replacedPath = m.getProjectPath(file.Path)
+		m.Progress.AddWarning(m.selected.replacedPath, "left out because it "+replacedVersionReason)
+		return nil
+	})
+	return errors.Join(err, lastHashes.Close())
 }
 
 // hasEntries reports whether the view has more than parent directories within prefix.

@@ -1,6 +1,7 @@
 package projects
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
@@ -9,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/format/content"
+	"github.com/fedstore/fedstore/internal/server/core/archived"
 )
 
 // A request can state what its user has reviewed: a dry run, or the files of a listing and its time.
@@ -66,7 +68,8 @@ func (c *itemChange) checkReviewedPaths() error {
 	return nil
 }
 
-// digestSubtree returns the pb.Totals.Digest of root in the view from which entries are pinned.
+// digestSubtree returns the pb.Totals.Digest of root in the view from which entries are pinned. Like the owner's listing, it has the
+// replaced versions, which are not pinned.
 func (s *itemSource) digestSubtree(root []byte) (digest uint64, _ error) {
 	for range names.WalkSubtree(s.entries, root, nil) {
 		s.Progress.AddWork()
@@ -78,5 +81,13 @@ func (s *itemSource) digestSubtree(root []byte) (digest uint64, _ error) {
 			digest += content.DigestEntry(file.Path, file.Hash)
 		}
 	}
-	return digest, nil
+	replaced, err := archived.NewCursor(s.view, s.archive, s.collection)
+	if err != nil {
+		return 0, err
+	}
+	err = replaced.ScanReplaced(root, nil, nil, func(file *pb.FileVersion) {
+		s.Progress.AddWork()
+		digest += content.DigestEntry(file.Path, file.Hash)
+	})
+	return digest, errors.Join(err, replaced.Close())
 }

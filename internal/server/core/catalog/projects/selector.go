@@ -30,6 +30,8 @@ type selector struct {
 	isLinkTarget bool
 	// linkAbove is a symbolic link through which path may open a current file, so its saved versions do not match.
 	linkAbove []byte
+	// replacedPath is the project path of the last version that addDeletedFiles has left out.
+	replacedPath []byte
 	// hasChanges is set if it has staged something, and hasLinks if it or a child has a link to check.
 	hasChanges, hasLinks bool
 	// fileCount omits directories.
@@ -114,6 +116,8 @@ func summarizeSelectors(selectors []*selector, failureFormat string) (fileCount 
 			if selected.linkAbove != nil {
 				refusal = view.NewRefusal(errcode.NotFound, "%q passes through the symbolic link %q: name its path without "+
 					"links, or pin a saved version with --snapshot", path, selected.linkAbove)
+			} else if selected.replacedPath != nil {
+				refusal = view.NewRefusal(errcode.NotFound, "%q %s", selected.replacedPath, replacedVersionReason)
 			}
 			failures = append(failures, &pb.FileFailure{Path: path, Failure: refusal})
 		} else if selected.parent == nil {
