@@ -134,6 +134,9 @@ func (f *File) inspectSymlink(parent *openDirectory, info fs.FileInfo) error {
 		if err := parent.setSymlinkTime(f.getName(), f.getModificationTime()); err != nil {
 			return err
 		}
+	} else if !info.ModTime().Equal(f.getModificationTime()) && info.ModTime().UnixNano() == getCtimeNanos(info) {
+		// Its mtime was never set, as after a kill within createSymlink. Another user's link keeps it.
+		_ = parent.setSymlinkTime(f.getName(), f.getModificationTime())
 	}
 	f.tree.syncer.addSymlink(parent)
 	f.IsPresent = true
