@@ -31,6 +31,8 @@ func (File) Close() error                                   { return errUnsuppor
 func NewWatcher(func(Event)) (*Watcher, error)              { return nil, errUnsupported }
 func (*Watcher) AddDirectory(*Directory, string)            {}
 func FlushEvents()                                          {}
+func (*Watcher) MarkDenied(string)                          {}
+func (*Watcher) IsDenied(string) bool                       { return false }
 func (*Watcher) Close()                                     {}
 
 func (*Directory) GetFreshStat(string) (Stat, error)  { return Stat{}, errUnsupported }

@@ -31,6 +31,8 @@ type Watcher struct {
 	hasReportedLimit bool
 	// paths holds the directories by watch descriptor, and is nil after Close. notifier.mutex guards it.
 	paths map[int32]string
+	// deniedPaths has the arguments of MarkDenied that AddDirectory has not had since. notifier.mutex guards it.
+	deniedPaths map[string]bool
 }
 
 // notifier is the one inotify instance of the process, since a user has only 128 by default.
@@ -63,7 +65,7 @@ func openNotifier() (err error) {
 func NewWatcher(visit func(Event)) (*Watcher, error) {
 	notifier.mutex.Lock()
 	defer notifier.mutex.Unlock()
-	return &Watcher{visit: visit, paths: map[int32]string{}}, openNotifier()
+	return &Watcher{visit: visit, paths: map[int32]string{}, deniedPaths: map[string]bool{}}, openNotifier()
 }
 
 // Close removes the watches that no other Watcher has.
@@ -95,6 +97,7 @@ func (w *Watcher) AddDirectory(directory *Directory, path string) {
 	if w.paths == nil || openNotifier() != nil {
 		return
 	}
+	delete(w.deniedPaths, path)
 	descriptor, err := unix.InotifyAddWatch(notifier.descriptor, descriptorPath, watchMask)
 	watch := int32(descriptor)
 	_, isKnown := w.paths[watch]
@@ -110,6 +113,25 @@ func (w *Watcher) AddDirectory(directory *Directory, path string) {
 		removeUnusedWatch(watch)
 		w.reportLimit(strconv.Itoa(maxWatchCount) + " directories of a collection")
 	}
+}
+
+// MarkDenied notes that a scan lacks the permission to read the directory at path, whose entries therefore cause no events.
+func (w *Watcher) MarkDenied(path string) {
+	notifier.mutex.Lock()
+	defer notifier.mutex.Unlock()
+	if len(w.deniedPaths) == maxWatchCount {
+		clear(w.deniedPaths) // It may have many deleted directories.
+	}
+	if w.paths != nil {
+		w.deniedPaths[path] = true
+	}
+}
+
+// IsDenied reports whether MarkDenied has had path after AddDirectory.
+func (w *Watcher) IsDenied(path string) bool {
+	notifier.mutex.Lock()
+	defer notifier.mutex.Unlock()
+	return w.deniedPaths[path]
 }
 
 func (w *Watcher) reportLimit(limit string) {

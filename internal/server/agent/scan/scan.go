@@ -251,6 +251,7 @@ func (s *scanner) runScan(ctx context.Context) (err error) {
 	s.isDeferring = s.Mode == ModeIndex || s.Mode == ModeDetect && s.ReportDeferral != nil
 	s.deferredPaths = s.Cache.GetDeferredPaths(s.ReportDeferral != nil)
 	s.clearDeferredPaths = sync.OnceValue(s.deferredPaths.RemoveAll)
+	s.widenDeniedTargets()
 	s.addAncestors(maps.Clone(s.targets))
 	s.pendingSlots = semaphore.NewWeighted(maxPendingPathCount)
 	s.readerSlots = semaphore.NewWeighted(int64(getWorkerCount()))
@@ -260,6 +261,19 @@ func (s *scanner) runScan(ctx context.Context) (err error) {
 	s.readers, s.readerContext = errgroup.WithContext(ctx)
 	s.readers.Go(func() error { return s.runPasses(s.readerContext) })
 	return s.readers.Wait()
+}
+
+// widenDeniedTargets extends a round to the subtree of each target that an earlier scan could not read. The notification of its
+// new mode or owner is the only one for its entries.
+func (s *scanner) widenDeniedTargets() {
+	if s.Watcher == nil || !s.IsBackground || s.Mode != ModeIndex {
+		return
+	}
+	for path := range s.targets {
+		if path != "" && s.Watcher.IsDenied(path) {
+			s.targets[path] |= ScopeSubtree
+		}
+	}
 }
 
 // addAncestors adds the ancestors of targets. One that is no longer a directory takes its subtree with it, since
@@ -567,6 +581,9 @@ func (s *scanner) hasIndexedEntry(directory string, entries []dataset.Entry) boo
 // reportDirectory reports a failure once per directory, which the second pass then skips.
 func (s *scanner) reportDirectory(path string, err error) {
 	if s.reportedDirectories.addPath(path) {
+		if s.Watcher != nil && errors.Is(err, fs.ErrPermission) {
+			s.Watcher.MarkDenied(path)
+		}
 		s.ReportFailure(path, err)
 	}
 }

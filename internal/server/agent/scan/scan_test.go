@@ -79,6 +79,17 @@ func describeEntry(entryType pb.EntryType, mode uint32, hash content.Hash) strin
 
 // runScan scans the subtrees at paths, or everything if there are none.
 func (f *fixture) runScan(job Job, paths ...string) error {
+	if len(paths) == 0 {
+		return f.scanTargets(job, WholeTree)
+	}
+	targets := map[string]Scope{}
+	for _, path := range paths {
+		targets[path] = ScopeSubtree
+	}
+	return f.scanTargets(job, targets)
+}
+
+func (f *fixture) scanTargets(job Job, targets map[string]Scope) error {
 	root, err := dataset.OpenRoot([]string{"/"}, f.root)
 	require.NoError(f.t, err)
 	defer root.Close()
@@ -111,13 +122,6 @@ func (f *fixture) runScan(job Job, paths ...string) error {
 		return f.cache.ApplyChanges(changes, nil)
 	}
 	require.NoError(f.t, DistrustUnsyncedFiles(context.Background(), job))
-	if len(paths) == 0 {
-		return ScanPaths(context.Background(), job, WholeTree)
-	}
-	targets := map[string]Scope{}
-	for _, path := range paths {
-		targets[path] = ScopeSubtree
-	}
 	return ScanPaths(context.Background(), job, targets)
 }
 
