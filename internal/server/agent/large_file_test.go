@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/server/agent/changequeue"
+	"github.com/fedstore/fedstore/internal/state/index"
 )
 
 // endlessSize is that of a sparse file which no test has the time to hash.
@@ -61,4 +63,30 @@ func TestPostponedFileIsHashedOnce(t *testing.T) {
 	f := newFixtureWithLargeFile(t, size)
 	require.LessOrEqual(t, f.requirePublish().HashedBytes, uint64(size))
 	require.EqualValues(t, size, f.listFiles()["large"].GetSize())
+}
+
+// A mirror keeps the path of an open deletion.
+func TestDeletionStaysOpenWhileTheRenamedFileIsHashed(t *testing.T) {
+	requireNotifications(t)
+	t.Parallel()
+	f := newFixture(t)
+	f.writeFile("old", []byte("content"))
+	f.requirePublish()
+	collectionID := f.listFiles()["old"].CollectionId
+	countOpenDeletions := func() int {
+		paths, err := index.ListOpenDeletions(f.replica.GetReader(raftgroup.GetIndexID(0)), collectionID, nil, 1<<10)
+		assert.NoError(t, err)
+		return len(paths)
+	}
+	require.NoError(t, os.Truncate(filepath.Join(f.root, "old"), endlessSize))
+	require.NoError(t, os.Rename(filepath.Join(f.root, "old"), filepath.Join(f.root, "large")))
+	require.Eventually(t, func() bool { return f.listFiles()["old"] == nil }, time.Minute, 50*time.Millisecond)
+	// The round of this file follows the end of the one that has deleted the old path.
+	f.writeFile("later", nil)
+	require.Eventually(t, func() bool { return f.listFiles()["later"] != nil }, time.Minute, 50*time.Millisecond)
+	require.Equal(t, 1, countOpenDeletions())
+
+	require.NoError(t, os.Truncate(filepath.Join(f.root, "large"), 129<<20))
+	require.Eventually(t, func() bool { return countOpenDeletions() == 0 }, 2*time.Minute, 50*time.Millisecond)
+	require.EqualValues(t, 129<<20, f.listFiles()["large"].GetSize())
 }

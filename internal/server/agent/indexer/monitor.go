@@ -49,6 +49,7 @@ type monitor struct {
 	logLimiter                     *rate.Limiter
 	// hasPartialDetection is set from the first change that a scheduled scan queues until such a scan has ended.
 	hasPartialDetection atomic.Bool
+	deferredRenames     deferredRenames
 }
 
 // UpdateMonitor implements Observer.
@@ -281,7 +282,7 @@ func (m *monitor) newUpdate(current *collections.Epoch, targets map[string]scan.
 	return Update{Epoch: current, Collection: m.registry.FindCollection(m.Name), Targets: targets, Job: scan.Job{
 		IsBackground: true, Watcher: m.watcher, Counts: &scan.Counts{}, ReportFailure: m.reportFailure,
 		ReportUnstable: func(path string) { m.addChange(path, targets[path]&scan.ScopeContent|getRenameScope(targets, path)) },
-		ReportDeferral: func() { addToken(m.verificationRequests) },
+		ReportDeferral: func() { addToken(m.verificationRequests) }, ReportDeferredRenames: m.deferredRenames.addPaths,
 	}}
 }
 

@@ -66,7 +66,7 @@ func (u *Updater) endUpdate(ctx context.Context, update Update, batches *batcher
 // mayLackRenamedPaths reports whether the monitor may have yet to index the new path of a deleted file.
 func (u *Updater) mayLackRenamedPaths() bool {
 	m := u.Indexer.getMonitor(u.Name)
-	return m != nil && (m.hasPartialDetection.Load() || m.queue.HasOverduePaths())
+	return m != nil && (m.hasPartialDetection.Load() || m.deferredRenames.hasPaths() || m.queue.HasOverduePaths())
 }
 
 // resumeOpenCommand leaves the rest of a failed command's scan to the monitor.

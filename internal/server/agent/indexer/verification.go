@@ -2,6 +2,7 @@ package indexer
 
 import (
 	"context"
+	"errors"
 
 	"github.com/fedstore/fedstore/internal/server/agent/changequeue"
 	"github.com/fedstore/fedstore/internal/server/agent/scan"
@@ -19,13 +20,25 @@ func (m *monitor) runVerifications(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		lastPath, err := m.verifyBatch(ctx, "")
-		for lastPath != "" && err == nil {
-			lastPath, err = m.verifyBatch(ctx, lastPath)
-		}
 		// The next scheduled scan defers the remaining files again.
-		if err != nil && ctx.Err() == nil {
+		if err := m.runVerificationPass(ctx); err != nil && ctx.Err() == nil {
 			m.reportFailure("", err)
+		}
+	}
+}
+
+func (m *monitor) runVerificationPass(ctx context.Context) (err error) {
+	m.deferredRenames.beginPass()
+	for lastPath := ""; ; {
+		if lastPath, err = m.verifyBatch(ctx, lastPath); err != nil {
+			lastPath = ""
+		}
+		if m.deferredRenames.removePaths(lastPath) {
+			// A round of the root alone confirms the deletions of the old paths.
+			err = errors.Join(err, m.queue.AddSuspect(ctx, "", 0))
+		}
+		if lastPath == "" {
+			return err
 		}
 	}
 }
@@ -46,5 +59,12 @@ func (m *monitor) verifyBatch(ctx context.Context, firstPath string) (string, er
 		targets[path] = 0
 	}
 	job.ByteLimiter, job.QuietPeriod = m.Indexer.hashLimiter, changequeue.QuietPeriod
+	job.ReportUnstable = func(path string) {
+		if m.deferredRenames.hasPath(path) {
+			m.addChange(path, changequeue.ScopeRenamed)
+		} else {
+			m.addChange(path, 0)
+		}
+	}
 	return paths[len(paths)-1], scan.ScanPaths(ctx, job, targets)
 }

@@ -47,7 +47,18 @@ func (s *scanner) postponeLargeFile(path string, stat dataset.Stat) bool {
 	return true
 }
 
-func (s *scanner) addDeferredPaths(paths []string) error {
+// isRenamed reports whether entry, that of its inode or nil, describes the file at path under another path. A new file may have
+// the inode of a deleted one. path is in the entered directory.
+func (e *examiner) isRenamed(path string, stat dataset.Stat, entry *statcache.PathRecord) bool {
+	if entry == nil || entry.Path == path {
+		return false
+	}
+	_, name := dataset.SplitPath(path)
+	birthTime := e.directory.GetBirthTime(name)
+	return seemsUnchanged(&entry.Record, stat) || !birthTime.IsZero() && birthTime.UnixNano() <= entry.CtimeNanos
+}
+
+func (s *scanner) addDeferredPaths(paths, renamedPaths []string) error {
 	if len(paths) == 0 {
 		return nil
 	}
@@ -57,7 +68,11 @@ func (s *scanner) addDeferredPaths(paths []string) error {
 		return err
 	}
 	s.hasDeferredPaths.Store(true)
-	return s.deferredPaths.AddPaths(paths)
+	err := s.deferredPaths.AddPaths(paths)
+	if len(renamedPaths) > 0 {
+		s.ReportDeferredRenames(renamedPaths)
+	}
+	return err
 }
 
 // examineDeferredPaths is the third pass. It starts when the files of the others have been read.

@@ -35,8 +35,8 @@ type examiner struct {
 	pending []pendingPath
 	// unwrittenChunk is set by readChunk, until writeBackOpenFiles has been called for it.
 	unwrittenChunk []pendingPath
-	// deferred holds the paths that are read after all others.
-	deferred []string
+	// deferred holds the paths that are read after all others, and deferredRenames those of them that are new paths of a file.
+	deferred, deferredRenames []string
 	// changes go to the index; refreshes only to the cache.
 	changes, refreshes                  []statcache.Change
 	fileCount, totalBytes, changedCount uint64
@@ -130,6 +130,9 @@ func (e *examiner) examineChangedPath(path string, old *statcache.Record, stat d
 	case !isHashKnown && e.postponeLargeFile(path, stat):
 	case !isHashKnown && e.canDefer(path, old, stat, entry):
 		e.deferred = append(e.deferred, path)
+		if e.ReportDeferredRenames != nil && e.isRenamed(path, stat, entry) {
+			e.deferredRenames = append(e.deferredRenames, path)
+		}
 	case e.Mode == ModeDetect || e.Mode == ModeCount && !isReadForCount(stat, old):
 		e.addResult(path, old, &statcache.Record{Stat: stat})
 		e.countOmissions(path, stat.Omissions)
@@ -274,10 +277,10 @@ func (e *examiner) storeResults(ctx context.Context) error {
 	if e.Mode == ModeCount {
 		return nil
 	}
-	if err := e.addDeferredPaths(e.deferred); err != nil {
+	if err := e.addDeferredPaths(e.deferred, e.deferredRenames); err != nil {
 		return err
 	}
-	e.deferred = nil
+	e.deferred, e.deferredRenames = nil, nil
 	if len(refreshes) > 0 {
 		if err := e.Cache.ApplyChanges(refreshes, nil); err != nil {
 			return err

@@ -163,3 +163,18 @@ func TestRecordOfThePreviousReleaseIsDeferredOnlyWithWholeSeconds(t *testing.T) 
 		require.Equal(t, expected, (&scanner{isDeferring: true}).canDefer("file", old, stat, nil))
 	}
 }
+
+// A rolling buffer gives each new file the inode of a deleted one, which must not keep its deletions open.
+func TestFileWithTheInodeOfAnEarlierOneIsNotRenamed(t *testing.T) {
+	f := newFixture(t, "new")
+	root, err := dataset.OpenRoot([]string{"/"}, f.root)
+	require.NoError(t, err)
+	defer root.Close()
+	stat, err := root.GetStat("new")
+	require.NoError(t, err)
+	e, entry := examiner{directory: root}, &statcache.PathRecord{Path: "old", Record: statcache.Record{Stat: stat}}
+	require.True(t, e.isRenamed("new", stat, entry))
+	entry.Size++
+	entry.CtimeNanos = root.GetBirthTime("new").UnixNano() - 1
+	require.False(t, e.isRenamed("new", stat, entry))
+}

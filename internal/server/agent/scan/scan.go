@@ -125,6 +125,8 @@ type Job struct {
 	HasUnpublishedFiles func() (bool, error)
 	// ReportDeferral, if set, leaves deferred files to the caller. It follows each addition to the background's set.
 	ReportDeferral func()
+	// ReportDeferredRenames, if set, precedes ReportDeferral with the added paths whose files were indexed under other paths.
+	ReportDeferredRenames func(paths []string)
 	// PostponeFile, if set, takes the large files that need hashing. The index keeps what it has for them.
 	PostponeFile func(path string)
 	// Captures is set for a protect, whose scan waits for writers. It names the files whose content is kept in any case.
