@@ -34,7 +34,7 @@ The first version had only that check. But a scan deletes the old paths before i
 between the two. The record of a deletion therefore stays open until a batch ends its scan, and a mirror keeps the paths of open
 deletions. Refusing mirrors meanwhile was built first, but a rolling buffer always has an open deletion. One common ancestor of the paths
 would have been smaller, but a mirror of that buffer would then never delete. After an interrupted command the agent finishes the scan itself.
-A round leaves deletions open while a scheduled scan has found changes and not ended, or a renamed file is unstable. S3 listings ignore them. A large file that a notification renames is still absent while it is hashed.
+A round leaves deletions open while a scheduled scan has found changes and not ended, or a renamed file is unstable. S3 listings ignore them. They also stay open [while a renamed large file is hashed](../bugs/listings/renamed_large_file_vanishes_from_mirror.md).
 
 | Option for a collection that never stops deleting | Result |
 |---|---|

@@ -100,7 +100,7 @@ func TestMirrorOfAProjectKeepsAShreddedFileUntilItsRemovalOrRelease(t *testing.T
 		f.shredOriginals()
 		for project, mirror := range mirrors {
 			f.runAsOwner("project", "update", project)
-			require.NotContains(t, f.fetchFiles(readerSite, project+":"), "lab/"+shreddedPath)
+			require.NotContains(t, f.fetchFiles(readerSite, project+":"), shreddedPath)
 			require.NotContains(t, string(f.refreshMirror(project, mirror, "--dry-run").Stdout), shreddedPath)
 			require.Contains(t, string(f.refreshMirror(project, mirror).Stderr), shreddedPath)
 			require.Equal(t, expected, readFiles(t, mirror)["lab/"+shreddedPath])
@@ -153,9 +153,9 @@ func TestAdditionSharesAReplacedVersionOnlyFromANamedSnapshot(t *testing.T) {
 		require.Contains(t, string(result.Stderr), "overwritten before its deletion")
 		f.runAsOwner("project", "add", "study", "lab:runs")
 		shared := f.fetchFiles(readerSite, "study:")
-		require.Contains(t, shared, "lab/"+deletedPath)
-		require.NotContains(t, shared, "lab/"+shreddedPath)
+		require.Contains(t, shared, deletedPath)
+		require.NotContains(t, shared, shreddedPath)
 		f.runAsOwner("project", "add", "study", "lab:"+shreddedPath, "--snapshot", "0")
-		require.Equal(t, expected, f.fetchFiles(readerSite, "study:")["lab/"+shreddedPath])
+		require.Equal(t, expected, f.fetchFiles(readerSite, "study:")[shreddedPath])
 	})
 }
