@@ -304,8 +304,9 @@ type Group struct {
 	Unavailable bool `protobuf:"varint,6,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
 	// The store reported that it cannot read the group.
 	Damaged bool `protobuf:"varint,7,opt,name=damaged,proto3" json:"damaged,omitempty"`
-	// If damaged is set and this is not 0, bit 64*i/n is set for each row i of n with a damaged cell. The store
-	// serves the other rows while at most one of the group's disks has failed.
+	// If damaged is set and this is not 0, bit min(64*i/n, 62) is set for each row i of n with a damaged cell. The store
+	// serves the other rows while at most one of the group's disks has failed. Bit 63 stands for one wholly unreadable
+	// fragment on a working disk, which sets no other bit and counts as such a disk.
 	DamagedRowMask uint64 `protobuf:"fixed64,8,opt,name=damaged_row_mask,json=damagedRowMask,proto3" json:"damaged_row_mask,omitempty"`
 	// One of its disks is unconfirmed. It is set in replies and is not stored.
 	Unconfirmed   bool `protobuf:"varint,120,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`

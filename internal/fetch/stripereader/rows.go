@@ -35,6 +35,9 @@ func (s *stripeRead) collectRows(ctx context.Context, held *stripeData, needed [
 		if err != nil {
 			return false, err
 		}
+		if !isRowComplete {
+			s.recordRangeError(rowRead.getShortageError()) // That of s would count the corrupt groups of other rows.
+		}
 		for groupIndex, err := range rowRead.groupErrors {
 			s.recordGroupError(groupIndex, err)
 		}

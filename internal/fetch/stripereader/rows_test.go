@@ -59,3 +59,22 @@ func TestEveryDecodableRangeIsDelivered(t *testing.T) {
 		})
 	}
 }
+
+// Only errcode.Unavailable makes a fetch load the manifest again, which names the new store of a group that has moved.
+func TestShortageIsCorruptOnlyIfOneRowHasThreeCorruptGroups(t *testing.T) {
+	payload := newPayload(1 << 20)
+	for thirdRowIndex, expected := range []errcode.Code{errcode.Unavailable, errcode.Corrupt} {
+		stripe := stripetest.Encode(1, &pb.Layout{DataGroupCount: 3, DataFragmentCount: 2}, payload)
+		stripe.IsRowDamageCorrupt = true
+		stripe.DamageRow(0, 1)
+		stripe.DamageRow(1, 1)
+		stripe.DamageRow(2, thirdRowIndex)
+		if expected == errcode.Unavailable {
+			stripe.SetFault(stripetest.Dead, 3)
+		}
+		synctest.Test(t, func(t *testing.T) {
+			_, err := readRanges(New(), stripe, payload, coverPayload(len(payload)))
+			require.Equal(t, expected, errcode.Get(err), "%v", err)
+		})
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/server/store/correction"
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
+	"github.com/fedstore/fedstore/internal/state/placement"
 )
 
 // damageCell overwrites more of a cell than its checksum can correct.
@@ -68,6 +69,28 @@ func TestReportOfDamageIncludesTheRowsThatNeedLocalParity(t *testing.T) {
 			rowMask, isReported := f.correctStripe(stripe)
 			require.True(t, isReported)
 			require.Equal(t, expected, rowMask)
+		})
+	}
+}
+
+func TestReportOfDamageNamesItsRowsBesideALostFragment(t *testing.T) {
+	for name, loseFragment := range map[string]func(*maintenanceFixture, *pb.Stripe){
+		"missing file": func(f *maintenanceFixture, stripe *pb.Stripe) {
+			require.NoError(f, os.Remove(f.getFragmentPath(stripe, 1)))
+		},
+		"damage in every row": func(f *maintenanceFixture, stripe *pb.Stripe) {
+			for rowIndex := range 4 {
+				f.damageCell(stripe, 1, rowIndex)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, stripe := startWithFourRows(t, version.V5)
+			f.damageCell(stripe, 0, 1)
+			loseFragment(f, stripe)
+			rowMask, isReported := f.correctStripe(stripe)
+			require.True(t, isReported)
+			require.Equal(t, uint64(1<<16|placement.LostFragmentBit), rowMask)
 		})
 	}
 }

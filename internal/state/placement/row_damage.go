@@ -6,7 +6,12 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 )
 
-const allRows = math.MaxUint64
+const (
+	allRows = math.MaxUint64
+	// LostFragmentBit of pb.Group.DamagedRowMask stands for no row. It states that a fragment on a working disk is
+	// unreadable, so that local parity covers no failed disk.
+	LostFragmentBit = 1 << 63
+)
 
 // IsBeyondParity reports whether some row of stripe may lack more groups than its code can rebuild. A group lacks its
 // damaged rows, and all rows if isMissing holds for it.
@@ -34,12 +39,15 @@ func (t *Table) CanReadAllRows(stripe *pb.Stripe) bool {
 
 // getDamagedRows is IsDamaged by row, in the form of pb.Group.DamagedRowMask.
 func (t *Table) getDamagedRows(group *pb.Group) uint64 {
-	switch {
-	case !t.IsDamaged(group):
+	if !t.IsDamaged(group) {
 		return 0
-	case group.DamagedRowMask == 0 || CountFailedDisks(t.GetStore(group.Site, group.Store), group) > 1:
-		return allRows
-	default:
-		return group.DamagedRowMask
 	}
+	lostFragmentCount := CountFailedDisks(t.GetStore(group.Site, group.Store), group)
+	if group.DamagedRowMask&LostFragmentBit != 0 {
+		lostFragmentCount++
+	}
+	if group.DamagedRowMask == 0 || lostFragmentCount > 1 {
+		return allRows
+	}
+	return group.DamagedRowMask &^ LostFragmentBit
 }

@@ -12,8 +12,8 @@ some range lacks three groups, and otherwise has margin 0. The mask also has the
 when one disk fails. A marked group used to be left alone; now each correction reads it again and reports further rows, since the log counts on the rest.
 The index of groups is unchanged: `status` reads a manifest only for a stripe that would otherwise count as unreadable.
 
-**Cost.** One more read of the group before each report, and at each correction until its repair. Damage within the same 64th of a group, or
-beside a missing file, still counts as overlapping.
+**Cost.** One more read of the group before each report, and at each correction until its repair. Damage within the same 64th of a group
+still counts as overlapping, as did [damage beside a missing file](row_damage_beside_a_lost_fragment_shows_as_lost.md).
 
 **Tests.** `TestStripeWithDamageInDifferentRowsCountsAsReadable`, `TestReportOfDamageNamesItsRowsAndStaysCurrent` and
 `TestReportOfDamageIncludesTheRowsThatNeedLocalParity`.

@@ -37,6 +37,8 @@ type Stripe struct {
 	Groups [][]byte
 	// RequestedSize and RequestCount total the requests that healthy stores have answered.
 	RequestedSize, RequestCount atomic.Int64
+	// IsRowDamageCorrupt gives the error of a damaged row the code errcode.Corrupt, as for bad sectors on working disks.
+	IsRowDamageCorrupt bool
 
 	faults sync.Map
 	// damagedRows has a key for each groupRow that its store cannot read.
@@ -126,7 +128,11 @@ func (s *Stripe) Open(ctx context.Context, groupIndex int, ranges []*pb.ByteRang
 		}
 	default:
 		if data = data[:s.countReadableBytes(groupIndex, ranges)]; len(data) == 0 {
-			return nil, transport.RangeError{Cause: errcode.New(errcode.Unavailable, "the row has two unreadable cells")}
+			code := errcode.Unavailable
+			if s.IsRowDamageCorrupt {
+				code = errcode.Corrupt
+			}
+			return nil, transport.RangeError{Cause: errcode.New(code, "the row has two unreadable cells")}
 		}
 		s.RequestedSize.Add(int64(len(data)))
 		s.RequestCount.Add(1)
