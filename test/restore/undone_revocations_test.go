@@ -16,12 +16,12 @@ import (
 	"github.com/fedstore/fedstore/test/virtual"
 )
 
-// undoneRestore has the steps of a test. afterBackup, which may be nil, changes only the surviving history.
+// undoneRestore has the steps of a test. beforeBackup and afterBackup may be nil. The latter changes only the surviving history.
 type undoneRestore struct {
 	// isolatedSite, if set, is cut off with the site of owner. Its core is stopped, and never follows the restore.
-	isolatedSite                     string
-	afterBackup, makeChanges, verify func(*federation)
-	retentionPeriod                  string
+	isolatedSite                                   string
+	beforeBackup, afterBackup, makeChanges, verify func(*federation)
+	retentionPeriod                                string
 }
 
 // runUndoneRestore shares the collection "survey" and the project "study" with the users of site02 and site03. The site of
@@ -46,6 +46,9 @@ func (u undoneRestore) runTest(t *testing.T) {
 		for _, name := range []string{"revoked", "disabled", "unchanged"} {
 			_, err := f.AddUser(t.Context(), owner, name)
 			require.NoError(t, err)
+		}
+		if u.beforeBackup != nil {
+			u.beforeBackup(f)
 		}
 		backup := f.takeBackup()
 		if u.afterBackup != nil {
@@ -217,6 +220,23 @@ func TestUndoneRestoreKeepsItsUnpublications(t *testing.T) {
 		f.RunAsUser(f.t, owner, "cat", "cohort:file")
 		f.RunAsUser(f.t, owner, "publish", filepath.Join(filepath.Dir(root), "survey"), "--name", "survey")
 		f.RunAsUser(f.t, "site02", "cat", "survey:file")
+	}}.runTest(t)
+}
+
+func TestUndoneRestoreKeepsItsDeletionsOfEarlierTags(t *testing.T) {
+	changeTag := func(f *federation, name, flag string) { f.RunAsUser(f.t, owner, "project", "tag", "study", name, flag) }
+	undoneRestore{beforeBackup: func(f *federation) {
+		changeTag(f, "earlier", "--allow-unprotected")
+	}, afterBackup: func(f *federation) {
+		changeTag(f, "lost", "--allow-unprotected")
+	}, makeChanges: func(f *federation) {
+		changeTag(f, "earlier", "--delete")
+		changeTag(f, "lost", "--allow-unprotected")
+		changeTag(f, "lost", "--delete")
+	}, verify: func(f *federation) {
+		time.Sleep(30 * time.Second)
+		f.RequireExit(f.t, 3, f.GetUserProfile("site02"), "cat", "study:survey/file", "--tag", "earlier")
+		f.RunAsUser(f.t, "site02", "cat", "study:survey/file", "--tag", "lost")
 	}}.runTest(t)
 }
 

@@ -13,7 +13,7 @@ that project, while the undone one had a snapshot or another item of it.
 | Skip a removal if a collection has such copies | Used only if the surviving history has version 4. The files return |
 | **Keep those copies until `unprotect`, as a restore does, and then remove** | Chosen. One entry for each collection that has any |
 
-**Fix.** `core reset` also saves the removals, and the unpublications that no `publish` has followed. A core repeats those of names with the same ID
+**Fix.** `core reset` also saves the removals, the deletions of tags that the restored state had, and the unpublications that no `publish` has followed. A core repeats those of names with the same ID
 or owner. A withdrawal from tags cannot be undone, so it skips three cases: a removal and addition that only repeated what the restore had lost; a
 removal during the suspension by a user whose credentials the surviving history has revoked since; and one from a project with tags by a manager
 who has no role there.
@@ -21,8 +21,8 @@ who has no role there.
 **Cost.** Pruned versions that a project of those collections pinned at the time stay after their last pin, until `unprotect`. A path that was removed and
 added again must be added again. A copy whose snapshot was pruned seconds before the repetition has no mark yet, and goes at the date that the prune gave.
 
-**Open.** Transfers are not repeated: the surviving name may have files that its owner never gave away. Neither are deleted tags, which could not return,
-nor expulsions, which need approvals that are bound to the state. Nothing was built for these; `TestUndoneRestoreKeepsItsTransfers` is an expected failure.
+**Open.** Transfers are not repeated: the surviving name may have files that its owner never gave away. Neither is the deletion of a tag
+that the undone history created, since the surviving one may be another, nor are expulsions, which need approvals that are bound to the state. Nothing was built for these; `TestUndoneRestoreKeepsItsTransfers` is an expected failure.
 
-**Tests.** `TestUndoneRestoreKeepsItsRemovals` was the expected failure. `TestUndoneRestoreKeepsItsUnpublications`, `TestRepeatedRemovalReleasesNoLastCopy`
+**Tests.** `TestUndoneRestoreKeepsItsRemovals` was the expected failure. `TestUndoneRestoreKeepsItsUnpublications`, `TestUndoneRestoreKeepsItsDeletionsOfEarlierTags`, `TestRepeatedRemovalReleasesNoLastCopy`
 and `TestUndoneRepetitionOfALostRemovalSparesLaterTags` each failed in a build without their rule. `TestRemovalByARevivedProfileIsNotRepeated` has both outcomes.

@@ -15,7 +15,7 @@ import (
 	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
-// Removal is a `project remove`, or an `unpublish`, that followed a restore. It has the Action "remove" or "unpublish".
+// Removal is a change that followed a restore, with the Action "remove", "delete-tag" or "unpublish".
 type Removal struct {
 	Revocation
 	Tag   string        `json:"tag,omitempty"`
@@ -34,7 +34,8 @@ type RemovedPath struct {
 }
 
 // ListRemovals returns, oldest first, the removals that users have made since the first restore. It omits the
-// unpublication of a collection that is published again.
+// unpublication of a collection that is published again, and the deletion of a tag whose name was used since that restore:
+// the tag of another history may have other files.
 func ListRemovals(reader kv.Reader) (removals []Removal, _ error) {
 	registry, err := membership.GetRegistry(reader)
 	if err != nil {
@@ -54,7 +55,7 @@ func ListRemovals(reader kv.Reader) (removals []Removal, _ error) {
 }
 
 func listRemovalsOfName(reader kv.Reader, registry *pb.SiteRegistry, access *Access) (removals []Removal, _ error) {
-	additionIndexes := map[string]uint64{}
+	additionIndexes, isTagCreated := map[string]uint64{}, map[string]bool{}
 	err := scanIndexedHistory(reader, access.GetID(), func(logIndex uint64, record *pb.AuditRecord) error {
 		switch {
 		case !raftgroup.IsLaterHistory(logIndex, 0) || record.User == "":
@@ -64,7 +65,9 @@ func listRemovalsOfName(reader kv.Reader, registry *pb.SiteRegistry, access *Acc
 			for _, path := range record.Paths {
 				additionIndexes[string(path)] = logIndex
 			}
-		case record.Action == "remove" || record.Action == "unpublish":
+		case record.Action == "tag":
+			isTagCreated[record.Tag] = true
+		case record.Action == "remove" || record.Action == "delete-tag" || record.Action == "unpublish":
 			removal := Removal{Tag: record.Tag, Revocation: Revocation{
 				LogIndex: logIndex, TimeNanos: record.TimeNs, Action: record.Action, User: record.User, Name: access.Name,
 				NameID: access.GetID(), Owner: access.getOwner(),
@@ -89,7 +92,7 @@ func listRemovalsOfName(reader kv.Reader, registry *pb.SiteRegistry, access *Acc
 			removal.Paths[i].IsAddedAgain = additionIndexes[string(path.Path)] > removal.LogIndex
 		}
 	}
-	return removals, err
+	return slices.DeleteFunc(removals, func(removal Removal) bool { return removal.Action == "delete-tag" && isTagCreated[removal.Tag] }), err
 }
 
 // ListCommands returns the name of r in the state of another history, and the commands that repeat r there, except where
@@ -105,6 +108,13 @@ func (r Removal) ListCommands(reader kv.Reader) (_ *Access, commands []*pb.Shari
 	switch {
 	case r.Action == "remove" && access.Project != nil:
 		commands, err = r.listProjectCommands(reader, access)
+	case r.Action == "delete-tag" && access.Project != nil:
+		var tag *pb.Tag
+		if tag, err = GetTag(reader, access.Project, r.Tag); errcode.IsRefusal(err) {
+			return access, nil, nil
+		} else if err == nil && tag.TimeNs < r.TimeNanos {
+			commands = []*pb.SharingCommand{{User: r.User, Name: r.Name, Command: &pb.SharingCommand_DeleteTag{DeleteTag: r.Tag}}}
+		}
 	case r.Action == "unpublish" && access.Collection != nil && !access.Collection.Unpublished:
 		unpublication := &pb.SharingCommand_UnpublishCollection{UnpublishCollection: &pb.Empty{}}
 		commands = []*pb.SharingCommand{{User: r.User, Name: r.Name, Command: unpublication}}

@@ -83,7 +83,7 @@ func (r Revocation) ListCommands(reader kv.Reader, readIndex uint64, deadline ti
 	if access == nil || err != nil {
 		return nil, err
 	}
-	if r.Action == "delete" && r.User != access.getOwner() {
+	if r.Action == "delete" && r.User != access.getOwner() || r.Action == "grant" && !r.isSameName(access) {
 		return nil, nil
 	}
 	user, err := r.selectUser(reader, access)
