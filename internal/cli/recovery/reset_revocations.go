@@ -36,7 +36,7 @@ func (s stoppedCore) saveRevocations() (note string, _ error) {
 	}
 	switch {
 	case latest != nil:
-		return "\nif this undoes a restore, the core repeats the revocations, removals from projects and unpublications since then; " +
+		return "\nif this undoes a restore, the core repeats the revocations, removals and unpublications since then; " +
 			"repeat transfers, expulsions and other restrictions yourself", latest.Save(s.State)
 	case readErr != nil:
 		note = "\na reset replica is unreadable (" + names.EscapeText(readErr.Error()) + "); if this undoes a restore, repeat every " +

@@ -73,6 +73,17 @@ func RecordLostLogins(tx kv.Writer, source kv.Reader, stateNanos int64) error {
 	return kv.SetMessage(tx, []byte(registryKey), registry)
 }
 
+// ListSitesLeftBeforeRestore returns the sites that have left, and are still suspended. A suspended site begins no leave, so
+// they took no fragment that the last restore has preserved, or have been drained since.
+func ListSitesLeftBeforeRestore(registry *pb.SiteRegistry) (siteNames []string) {
+	for _, site := range registry.GetSites() {
+		if HasLeft(site) && site.IsSuspended {
+			siteNames = append(siteNames, site.Name)
+		}
+	}
+	return siteNames
+}
+
 // ConfirmSite ends the suspension of the users and agents of the site of actor.
 func ConfirmSite(tx kv.Writer, entry kv.LogEntry, actor principal.Principal) error {
 	// The restore may have lost the revocation of an administrator's profile.

@@ -26,11 +26,13 @@ type RegionRules struct {
 	CollectionID uint64
 	// RuleByPath caches the rules that have been read, and the absent ones as empty.
 	RuleByPath map[string]*pb.RegionRule
+	// SitesLeftBeforeRestore have no fragments that the last restore has preserved. The caller may set it.
+	SitesLeftBeforeRestore []string
 }
 
 // LoadRegionRules takes one lookup.
 func LoadRegionRules(reader kv.Reader, table *keyspace.SiteTable, collectionID uint64) (*RegionRules, error) {
-	rules := &RegionRules{&pb.CollectionRegions{}, reader, table, collectionID, map[string]*pb.RegionRule{}}
+	rules := &RegionRules{&pb.CollectionRegions{}, reader, table, collectionID, map[string]*pb.RegionRule{}, nil}
 	_, err := kv.GetMessage(reader, keyspace.EncodeKey(keyspace.PrefixRegions, collectionID), rules.CollectionRegions)
 	return rules, err
 }

@@ -113,6 +113,9 @@ func (r *RegionRules) addPreservingSites(collectionRegion, required string, site
 			"and may hold the data outside the region; the sites' administrators must release them first", last.LogIndex)
 	}
 	for _, site := range r.table.Sites {
+		if slices.Contains(r.SitesLeftBeforeRestore, site.Name) {
+			continue
+		}
 		for _, store := range site.Stores {
 			if slices.ContainsFunc(store.Disks, func(disk *pb.StorageDisk) bool { return disk.UnconfirmedLogIndex != 0 }) {
 				sites[site.Name] = true

@@ -7,6 +7,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
 	"github.com/fedstore/fedstore/internal/server/core/catalog/view"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 )
@@ -42,6 +43,7 @@ func checkRegion(core *view.Core, collections []*pb.Collection, entries []*pb.En
 			paths = append(paths, entry.File.Path)
 		}
 	}
+	rules.SitesLeftBeforeRestore = membership.ListSitesLeftBeforeRestore(core.Runtime.Trust.GetRegistry())
 	isExpelled := func(site string) bool { return rules.IsOutsideFederation(site, core.Runtime.Trust.GetSite(site)) }
 	violation, err := rules.FindViolation(paths, collection.Region, requiredRegion, isExpelled)
 	if violation != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/callers"
 	"github.com/fedstore/fedstore/internal/server/core/durabilityservice/local"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 	"github.com/fedstore/fedstore/internal/state/durability/contentstate"
 	"github.com/fedstore/fedstore/internal/state/durability/keyspace"
 	"github.com/fedstore/fedstore/internal/state/placement"
@@ -177,6 +178,7 @@ func (s *Service) planNarrowing(
 		}
 		return nil, &pb.NarrowRegionResponse{}, wider.CopyError
 	}
+	rules.SitesLeftBeforeRestore = membership.ListSitesLeftBeforeRestore(s.trust.GetRegistry())
 	isExpelled := func(site string) bool { return rules.IsOutsideFederation(site, s.trust.GetSite(site)) }
 	commands, waiting, err := rules.PlanNarrowing(request, collection.Region, isExpelled)
 	return commands, cmp.Or(waiting, &pb.NarrowRegionResponse{}), err
