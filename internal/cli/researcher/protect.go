@@ -57,14 +57,15 @@ func (c commands) watchProtect(
 	}
 	result, err := run(options)
 	progress.removeBar()
-	value, text := formatProtectResult(result)
+	value, text := formatProtectResult(result, err)
 	if job.id != 0 {
 		value["job_id"] = job.id
 	}
 	return c.printOutcome(err, result.FileCount+result.FailedCount > 0 || job.isNew, value, text)
 }
 
-func formatProtectResult(result client.ProtectResult) (map[string]any, string) {
+// formatProtectResult counts no file as saved if protectErr has ended the protect before its snapshot or its verification.
+func formatProtectResult(result client.ProtectResult, protectErr error) (map[string]any, string) {
 	value := map[string]any{
 		"file_count": result.FileCount, "total_bytes": result.TotalBytes, "stripe_count": result.StripeCount,
 		"stored_bytes": result.StoredBytes, "failed_count": result.FailedCount,
@@ -72,6 +73,12 @@ func formatProtectResult(result client.ProtectResult) (map[string]any, string) {
 	}
 	text := fmt.Sprintf("Saved %s, %s, in %s with %s of fragments", formatCount(result.FileCount, "new file"),
 		humanize.IBytes(result.TotalBytes), formatCount(result.StripeCount, "stripe"), humanize.IBytes(result.StoredBytes))
+	// A project has no snapshot, and its protect finishes despite the failures of single files.
+	if protectErr != nil && result.SnapshotID == 0 && result.FailedCount == 0 {
+		value["file_count"], value["total_bytes"] = uint64(0), uint64(0)
+		text = fmt.Sprintf("The protect has not finished after %s, %s; they count as saved once a repetition succeeds",
+			formatCount(result.FileCount, "new file"), humanize.IBytes(result.TotalBytes))
+	}
 	if result.SnapshotID != 0 {
 		value["snapshot_id"], text = result.SnapshotID, fmt.Sprintf("%s; snapshot %d", text, result.SnapshotID)
 	}
