@@ -63,6 +63,7 @@ func TestScheduleTellsARenameFromTheDeletionOfADuplicatedFile(t *testing.T) {
 		"deleted with a twin's move":       {steps: "run; mv raw/original original; rm outside", path: "outside", hasTwin: true},
 		"moved with a twin's deletion":     {steps: "run; mv raw/original original; rm outside", path: "raw/original", hasTwin: true, isShared: true},
 		"renamed with a twin":              {steps: "run; mv outside new; mv raw/original other", path: "outside", hasTwin: true, isShared: true},
+		"renamed, twin to a saved path":    {steps: "run; mv outside new; mv raw/original raw/other", path: "outside", hasTwin: true, isShared: true},
 		"renamed after a twin":             {steps: "mv outside new; run; mv raw/original other", path: "raw/original", hasTwin: true, isShared: true},
 		"renamed, duplicate saved":         {steps: "cp-p - copy; run; protect copy; mv raw/original new", path: "raw/original", isShared: true},
 		"renamed, duplicate saved later":   {steps: "cp-p - copy; run; mv raw/original new; run; protect copy", path: "raw/original", isShared: true},

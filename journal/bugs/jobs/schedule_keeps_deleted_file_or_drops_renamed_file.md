@@ -25,5 +25,8 @@ former limit. Neither was timed.
 **Limits.** Of two equal files, one deleted and one renamed to another base name, both leave the project until the next `protect`. The pairs cover
 16 duplicates of one content, and only the room that the counts leave.
 
+**Regression.** A tester (a model) found that a renamed file was dropped if its twin had gone to a saved path. Saved and pinned entries with that content and mtime
+now count as possible targets too. So beside a third equal file, a deleted twin of a renamed file still stays until the new path is saved.
+
 **Tests.** Twelve new cases of `TestScheduleTellsARenameFromTheDeletionOfADuplicatedFile`, of which six failed without the fix, and
 `TestScheduleRemovesADirectoryThatAFileHasReplaced`. The tester's script holds.

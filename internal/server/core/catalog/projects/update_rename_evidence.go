@@ -142,5 +142,7 @@ func (s *itemSource) isRenamed(item *pb.FileVersion) bool {
 		}
 	}
 	key := getNamedRenameKey(item)
-	return competingCount <= newPathCount || evidence.withheldCountsByName[key] >= max(evidence.missingCountsByName[key], 1)
+	// The other items may have gone to saved paths, which an earlier update may have pinned.
+	settledCount := uint32(len(evidence.settledIDs[key.renameKey]))
+	return competingCount <= newPathCount+settledCount || evidence.withheldCountsByName[key] >= max(evidence.missingCountsByName[key], 1)
 }
