@@ -1,8 +1,10 @@
 package storage
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -157,5 +159,19 @@ func TestAdditionSharesAReplacedVersionOnlyFromANamedSnapshot(t *testing.T) {
 		require.NotContains(t, shared, shreddedPath)
 		f.runAsOwner("project", "add", "study", "lab:"+shreddedPath, "--snapshot", "0")
 		require.Equal(t, expected, f.fetchFiles(readerSite, "study:")[shreddedPath])
+	})
+}
+
+func TestUndoOfAReleaseRevealsNoVersionThatWasReplacedMeanwhile(t *testing.T) {
+	runFixture(t, newTopology(5), func(t *testing.T, f *fixture) {
+		f.runAsOwner("archive", "lab:runs")
+		f.runAsOwner("unprotect", "lab:runs", "--archived")
+		f.shredOriginals()
+		f.runAsOwner("unprotect", "lab:runs", "--undo")
+		f.runAsOwner("grant", "lab", sim.GetUser(readerSite))
+		paths := slices.Collect(maps.Keys(f.fetchFiles(readerSite, "lab:")))
+		require.Contains(t, paths, "runs/2025/a.raw")
+		require.NotContains(t, paths, shreddedPath)
+		require.Contains(t, string(f.runAsOwner("cat", "lab:"+shreddedPath).Stderr), "overwritten before its deletion")
 	})
 }

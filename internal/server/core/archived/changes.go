@@ -14,14 +14,25 @@ import (
 // maxReplacedPathCount bounds one log entry.
 const maxReplacedPathCount = 128
 
-// ListArchivedChanges returns pb.IndexChanges.archived_change_indexes for batch, in the order of index.PackChanges.
+// ListArchivedChanges returns pb.IndexChanges.archived_change_indexes for batch, in the order of index.PackChanges. They include
+// the paths that an undo can archive again.
 func ListArchivedChanges(durability kv.Reader, batch *pb.ChangeBatch) (changeIndexes []uint32, _ error) {
+	state, err := contentstate.GetSnapshotState(durability, batch.CollectionId)
+	if err != nil {
+		return nil, err
+	}
 	records, err := contentstate.NewArchiveCursor(durability, batch.CollectionId)
 	if err != nil {
 		return nil, err
 	}
-	_, hasRecord := records.Seek(nil)
-	for i := 0; hasRecord && err == nil && i < len(batch.DeletedPaths)+len(batch.Files); i++ {
+	if _, hasRecord := records.Seek(nil); !hasRecord && state.GetLastArchiveIndex() == 0 {
+		return nil, records.Close()
+	}
+	copies, err := contentstate.NewCopyCursor(durability, batch.CollectionId)
+	if err != nil {
+		return nil, errors.Join(err, records.Close())
+	}
+	for i := 0; err == nil && i < len(batch.DeletedPaths)+len(batch.Files); i++ {
 		var path []byte
 		if i < len(batch.DeletedPaths) {
 			path = batch.DeletedPaths[i]
@@ -29,11 +40,29 @@ func ListArchivedChanges(durability kv.Reader, batch *pb.ChangeBatch) (changeInd
 			path = batch.Files[i-len(batch.DeletedPaths)].Path
 		}
 		var leaf contentstate.ArchiveRecord
-		if leaf, _, err = records.FindRecords(path); leaf != nil {
+		leaf, _, err = records.FindRecords(path)
+		isArchived := leaf != nil
+		if !isArchived && err == nil {
+			isArchived, err = hasReleasedArchive(copies, path)
+		}
+		if isArchived {
 			changeIndexes = append(changeIndexes, uint32(i))
 		}
 	}
-	return changeIndexes, errors.Join(err, records.Close())
+	return changeIndexes, errors.Join(err, copies.Close(), records.Close())
+}
+
+// hasReleasedArchive reports whether an unprotect has ended the archive of a copy at path.
+func hasReleasedArchive(copies *contentstate.CopyCursor, path []byte) (bool, error) {
+	for found := copies.Seek(path); found; found = copies.Next() {
+		if copyPath, _ := copies.GetVersion(); !bytes.Equal(copyPath, path) {
+			break
+		}
+		if durableCopy, err := copies.GetCopy(); err != nil || len(durableCopy.ReleasedArchiveRecord) > 0 {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // ListReplacedPaths returns paths from start on whose entry differs from their last archived version, and that have no last
