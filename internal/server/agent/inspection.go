@@ -172,10 +172,10 @@ func newFileFailures(path string, err error) []*pb.FileFailure {
 	return []*pb.FileFailure{{Path: []byte(path), Failure: errcode.ToFailure(err)}}
 }
 
-// hasSelectedEntry reports whether the index has an entry at path that is old enough.
+// hasSelectedEntry reports whether the index may have an entry at path that is old enough.
 func (i *inspection) hasSelectedEntry(path string) bool {
-	record := i.originals.FindRecord(&pb.FileVersion{CollectionId: i.collection.Id, Path: []byte(path)})
-	return record != nil && record.MtimeNanos < i.request.GetModifiedBeforeNs()
+	record, isKnown := i.originals.FindIndexedRecord(i.collection, path)
+	return !isKnown || record != nil && record.MtimeNanos < i.request.GetModifiedBeforeNs()
 }
 
 // reportFailure also names a file that has become too new. The index keeps its old entry, which the core would confirm.

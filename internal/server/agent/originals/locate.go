@@ -27,7 +27,7 @@ type hashIndexer struct {
 // a path that may have a later version with some of its blocks: its own, or the only one with the same name.
 func (o *Service) locateOriginal(ctx context.Context, file *pb.FileVersion) *pb.FileVersion {
 	hash := statcache.NewRecord(file).Hash
-	current := o.FindRecord(file)
+	current := o.findRecord(file)
 	if current != nil && current.Hash == hash {
 		return file
 	}
@@ -47,7 +47,7 @@ func (o *Service) locateOriginal(ctx context.Context, file *pb.FileVersion) *pb.
 	}
 	located := proto.CloneOf(file)
 	located.Path = []byte(path)
-	if record := o.FindRecord(located); record != nil {
+	if record := o.findRecord(located); record != nil {
 		located.Type = record.Type // a link's blob also serves a file that contains the link's target
 	}
 	return located

@@ -220,17 +220,31 @@ func (o *Service) handleReadError(file *pb.FileVersion, err error) error {
 // isSuperseded reports whether the cache has another version at the path of file, so that a failure
 // to read file says nothing about the index.
 func (o *Service) isSuperseded(file *pb.FileVersion) bool {
-	record, requested := o.FindRecord(file), statcache.NewRecord(file)
+	record, requested := o.findRecord(file), statcache.NewRecord(file)
 	return record != nil && (record.Hash != requested.Hash || record.Size != requested.Size || record.Type != requested.Type)
 }
 
 func (o *Service) isIndexedWhileGrowing(file *pb.FileVersion) bool {
-	record := o.FindRecord(file)
+	record := o.findRecord(file)
 	return record != nil && record.Omissions&dataset.OmitsGrowth != 0 && record.Size == file.Size
 }
 
-// FindRecord returns the record at the path of file, or nil if there is none or the cache has failed.
-func (o *Service) FindRecord(file *pb.FileVersion) *statcache.Record {
+// FindIndexedRecord returns the record at path, or nil. isKnown is false if the cache has failed, or is a replacement that
+// has yet to be reconciled with the index.
+func (o *Service) FindIndexedRecord(collection *pb.Collection, path string) (_ *statcache.Record, isKnown bool) {
+	database, err := o.cache.Acquire()
+	if err != nil {
+		return nil, false
+	}
+	defer database.Release()
+	cache := database.GetCollection(collection.Id)
+	isReconciled, _ := cache.IsReconciled(collection.Incarnation)
+	record, err := cache.GetRecord(path)
+	return record, err == nil && (record != nil || isReconciled)
+}
+
+// findRecord returns the record at the path of file, or nil if there is none or the cache has failed.
+func (o *Service) findRecord(file *pb.FileVersion) *statcache.Record {
 	database, err := o.cache.Acquire()
 	if err != nil {
 		return nil

@@ -288,12 +288,16 @@ func (w *snapshotWriter) recordReleasedLinkTargets(request *pb.StageScanRequest)
 	}
 }
 
+func (w *snapshotWriter) hasScanMissedTarget(ctx context.Context) bool {
+	record, isKnown := w.service.originals.FindIndexedRecord(w.target.Collection, string(w.target.Path))
+	return record == nil && (isKnown || w.service.isCertainlyAbsent(ctx, w.target.Collection, w.target.Path))
+}
+
 // stageScan passes each unsaved file to visit, once unless a core fails.
 func (w *snapshotWriter) stageScan(ctx context.Context, request *pb.StageScanRequest, visit func(*pb.StageScanProgress) error) error {
 	isTarget := len(request.Paths) > 0 && bytes.Equal(request.Paths[0], w.target.Path)
 	if isTarget {
-		w.isTargetAbsent = len(w.target.Path) > 0 && len(request.FailedPaths) == 0 &&
-			w.service.originals.FindRecord(&pb.FileVersion{CollectionId: w.target.Collection.Id, Path: w.target.Path}) == nil
+		w.isTargetAbsent = len(w.target.Path) > 0 && len(request.FailedPaths) == 0 && w.hasScanMissedTarget(ctx)
 	} else {
 		w.recordReleasedLinkTargets(request)
 		marks := &pb.MarkProtectedPathsRequest{CollectionId: request.CollectionId, Paths: request.Paths}

@@ -17,7 +17,10 @@ import (
 	"github.com/fedstore/fedstore/internal/base/principal"
 	"github.com/fedstore/fedstore/internal/dev/transporttest"
 	"github.com/fedstore/fedstore/internal/server/agent/collections"
+	"github.com/fedstore/fedstore/internal/server/agent/indexer"
+	"github.com/fedstore/fedstore/internal/server/agent/originals"
 	"github.com/fedstore/fedstore/internal/server/agent/regions"
+	"github.com/fedstore/fedstore/internal/server/agent/statcache"
 )
 
 const (
@@ -152,4 +155,26 @@ func TestOnlyOverlappingReleasesFailAProtectWithLinks(t *testing.T) {
 	for path, expected := range expectedByPath {
 		require.Equal(t, expected, w.isScanned([]byte(path)), path)
 	}
+}
+
+// An empty stat cache replaces one that has failed since the scan.
+func TestOnlyAReconciledStatCacheShowsTheAbsenceOfATarget(t *testing.T) {
+	w := newWriterWithRestartingCore(t)
+	cache, err := statcache.Open([]string{t.TempDir()}, w.service.runtime.Logger)
+	require.NoError(t, err)
+	defer cache.Close()
+	w.service.originals = originals.NewService(indexer.NewService(collections.NewRegistry(w.service.runtime, cache)))
+	w.target.Path = []byte("run")
+	isTargetAbsent := func() bool {
+		request := &pb.StageScanRequest{StageId: 1, Paths: [][]byte{w.target.Path}}
+		require.NoError(t, w.stageScan(t.Context(), request, func(*pb.StageScanProgress) error { return nil }))
+		return w.isTargetAbsent
+	}
+	require.False(t, isTargetAbsent())
+
+	database, err := cache.Acquire()
+	require.NoError(t, err)
+	defer database.Release()
+	require.NoError(t, database.GetCollection(w.target.Collection.Id).MarkReconciled(w.target.Collection.Incarnation))
+	require.True(t, isTargetAbsent())
 }
