@@ -26,3 +26,8 @@ that the undone history created, since the surviving one may be another, nor are
 
 **Tests.** `TestUndoneRestoreKeepsItsRemovals` was the expected failure. `TestUndoneRestoreKeepsItsUnpublications`, `TestUndoneRestoreKeepsItsDeletionsOfEarlierTags`, `TestRepeatedRemovalReleasesNoLastCopy`
 and `TestUndoneRepetitionOfALostRemovalSparesLaterTags` each failed in a build without their rule. `TestRemovalByARevivedProfileIsNotRepeated` has both outcomes.
+
+**Two regressions that a tester (a model) then found.** A removal that only repeated a lost one withdrew later files from the surviving tags, and the commands of a
+manager whom the surviving history had revoked were repeated as the owner. A path is now skipped if that history has removed it since the backup, or has added
+within it since, so its files can return. The owner stands in for no revoked or disabled user; for one who was only demoted, or left a group, she still does.
+`TestUndoingRepeatsNeitherALostRemovalNorTheCommandOfARevokedManager` was not run without this change.

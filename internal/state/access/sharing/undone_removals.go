@@ -29,8 +29,6 @@ type Removal struct {
 // RemovedPath is an element of pb.AuditRecord.Paths.
 type RemovedPath struct {
 	Path []byte `json:"path"`
-	// IsAddedAgain states that a later addition of the same history has named Path.
-	IsAddedAgain bool `json:"is_added_again,omitempty"`
 }
 
 // ListRemovals returns, oldest first, the removals that users have made since the first restore. It omits the
@@ -55,16 +53,12 @@ func ListRemovals(reader kv.Reader) (removals []Removal, _ error) {
 }
 
 func listRemovalsOfName(reader kv.Reader, registry *pb.SiteRegistry, access *Access) (removals []Removal, _ error) {
-	additionIndexes, isTagCreated := map[string]uint64{}, map[string]bool{}
+	isTagCreated := map[string]bool{}
 	err := scanIndexedHistory(reader, access.GetID(), func(logIndex uint64, record *pb.AuditRecord) error {
 		switch {
 		case !raftgroup.IsLaterHistory(logIndex, 0) || record.User == "":
 		case record.Action == "publish":
 			removals = nil
-		case record.Action == "add":
-			for _, path := range record.Paths {
-				additionIndexes[string(path)] = logIndex
-			}
 		case record.Action == "tag":
 			isTagCreated[record.Tag] = true
 		case record.Action == "remove" || record.Action == "delete-tag" || record.Action == "unpublish":
@@ -87,11 +81,6 @@ func listRemovalsOfName(reader kv.Reader, registry *pb.SiteRegistry, access *Acc
 		}
 		return nil
 	})
-	for _, removal := range removals {
-		for i, path := range removal.Paths {
-			removal.Paths[i].IsAddedAgain = additionIndexes[string(path.Path)] > removal.LogIndex
-		}
-	}
 	return slices.DeleteFunc(removals, func(removal Removal) bool { return removal.Action == "delete-tag" && isTagCreated[removal.Tag] }), err
 }
 
@@ -163,24 +152,25 @@ func (r Removal) listProjectCommands(reader kv.Reader, access *Access) (commands
 	return commands, nil
 }
 
-// listPendingPaths returns, by collection, the paths of r that the project with id has neither added nor removed since. It
-// also omits a path whose removal and addition have only repeated what the restore had lost, so that later tags keep it.
+// listPendingPaths returns, by collection, the paths of r that the project with id has not removed since the restored state,
+// and within which it has added nothing since r. Their removal would withdraw later files from the tags.
 func (r Removal) listPendingPaths(reader kv.Reader, id uint64) (map[string][]*pb.ProjectPath, error) {
-	isSuperseded, isRemovalLost := map[string]bool{}, map[string]bool{}
+	isSuperseded := map[string]bool{}
 	err := scanIndexedHistory(reader, id, func(logIndex uint64, record *pb.AuditRecord) error {
-		isRemoval := record.Action == "remove" && record.Tag == r.Tag
 		for _, path := range record.Paths {
-			if record.TimeNs > r.TimeNanos && (isRemoval || record.Action == "add" && r.Tag == "") {
+			if record.Action == "remove" && record.Tag == r.Tag && logIndex > r.RestoredIndex {
 				isSuperseded[string(path)] = true
-			} else if isRemoval && logIndex > r.RestoredIndex {
-				isRemovalLost[string(path)] = true
+			} else if record.Action == "add" && r.Tag == "" && record.TimeNs > r.TimeNanos {
+				for ancestor := range names.WalkAncestors(path) {
+					isSuperseded[string(ancestor)] = true
+				}
 			}
 		}
 		return nil
 	})
 	paths := map[string][]*pb.ProjectPath{}
 	for _, removed := range r.Paths {
-		if !isSuperseded[string(removed.Path)] && (!removed.IsAddedAgain || !isRemovalLost[string(removed.Path)]) {
+		if !isSuperseded[string(removed.Path)] {
 			collection, path := names.SplitProjectPath(removed.Path)
 			paths[collection] = append(paths[collection], &pb.ProjectPath{Collection: collection, Path: path})
 		}

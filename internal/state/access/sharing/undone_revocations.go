@@ -123,7 +123,8 @@ func (r Revocation) isSameName(access *Access) bool {
 }
 
 // selectUser returns the owner if r.User, whose access is given, has no right to repeat r: only the other history may have
-// appointed or added that user. Another owner's name that is merely equal is left to reject r.User.
+// appointed or added that user. Another owner's name that is merely equal is left to reject r.User, and so
+// is a history that has disabled or revoked that user.
 func (r Revocation) selectUser(reader kv.Reader, access *Access) (string, error) {
 	err := RequireEnabledUser(reader, r.User)
 	isRefused := errcode.IsRefusal(err)
@@ -133,10 +134,15 @@ func (r Revocation) selectUser(reader kv.Reader, access *Access) (string, error)
 	// A manager of a collection only revokes.
 	hasRight := access.Role == RoleOwner || access.Role == RoleManager && (access.Collection == nil || r.Action == "revoke") ||
 		access.Group != nil && r.Action == "revoke" && r.User == r.TargetUser
-	if r.isSameName(access) && (isRefused || !hasRight) {
-		return access.getOwner(), nil
+	hasLostRight := errcode.Get(err) == errcode.Denied
+	err = ScanHistory(reader, access.GetID(), func(record *pb.AuditRecord) error {
+		hasLostRight = hasLostRight || record.TargetUser == r.User && record.Action == "revoke" && record.TimeNs < r.TimeNanos
+		return nil
+	})
+	if r.isSameName(access) && !hasLostRight && (isRefused || !hasRight) {
+		return access.getOwner(), err
 	}
-	return r.User, nil
+	return r.User, err
 }
 
 // findLaterChanges returns the grantees whose grant on the name with id was set after r, and "" if its guest policy was. A

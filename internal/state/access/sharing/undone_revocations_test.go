@@ -89,3 +89,22 @@ func TestOnlyOneCoreRepeatsARevocationOfCredentials(t *testing.T) {
 		require.Nil(t, findCommand(surviving.state, revocation))
 	}
 }
+
+func TestUndoingRepeatsNeitherALostRemovalNorTheCommandOfARevokedManager(t *testing.T) {
+	undone, surviving := newHistories(t)
+	surviving.entry.TimeNanos = 1500
+	surviving.requireCode(errcode.OK, owner, "study", newRemoval("data", "file"))
+	surviving.requireCode(errcode.OK, owner, "study", newRevocation(manager))
+	undone.requireCode(errcode.OK, owner, "study", newRemoval("data", "file"))
+	undone.requireCode(errcode.OK, manager, "study", newRevocation(reader))
+	removals, err := ListRemovals(undone.state)
+	require.NoError(t, err)
+	_, commands, err := removals[0].ListCommands(surviving.state)
+	require.NoError(t, err)
+	require.Empty(t, commands)
+	revocations, err := ListRevocations(undone.state)
+	require.NoError(t, err)
+	commands, err = revocations[0].ListCommands(surviving.state, surviving.entry.Index, time.Time{})
+	require.NoError(t, err)
+	require.Equal(t, manager, commands[0].User)
+}
