@@ -115,7 +115,81 @@ Another model read these changes, which it had not written.
 | `TestRepairTraffic` | A store adopted a group that it had rebuilt, which adds no repaired bytes, so the run never counted as complete. After the loss of sites it is now complete once no stripe is degraded. A second reader found that alone weaker, so the manifests must then name no lost site. The counter's shortfall is not bounded |
 | `TestLearnerBehindACutLinkGetsAVote` | It lost the majority once. By reading, it destroyed two more sites while a group still had a sixth voter: `status` lists those of all groups. It now also waits until each group has five. The margin in `status` ignores the outgoing voters of a change; that is not examined |
 
-## A leave needs the attestation of replaced disks
+## After e363bb5f
 
-`site leave` now [waits for it](../bugs/regions/leave_with_failed_disk_blocks_narrowing.md). Between its 12 attempts, the whole-system model runs `disk remove --erased`
-for the disks that the command names. Its assertions are the same. No second reader has checked this change.
+Another model read these changes, which it had not written. It ran only the test of the stat cache.
+
+| Change | Verdict |
+|---|---|
+| The model runs `disk remove --erased` between the attempts of a `site leave`, which now [waits for that](../bugs/regions/leave_with_failed_disk_blocks_narrowing.md) | **Weaker.** It attests any disk that the error names, without checking that it was replaced or removed. The assertions after the leave are the same. `TestLeaveWaitsForTheDeletionsOfAFailedDisk` requires the refusal and its end |
+| After a restore, the model accepts that a transferred collection is unpublished | **Weaker.** It does so for any exclusion, while the manual permits it only for a lost change of one. `TestNewOwnerListsNoNameThatWasExcludedSinceTheBackup` requires both results exactly |
+| Nine scan tests [in virtual time](../bugs/scanning/tests_of_open_writers_depend_on_the_scheduler.md) | As strict: the same assertions and intervals. The overlay's writer writes every 10 ms instead of continuously, which is harder to detect. The bound of `TestIdleOpenFilesShareOneQuietPeriod` now counts only waits, which are its subject |
+| Seven expected failures that now assert the right result | Stricter. The remaining cases of version times, probes and undone restores have new expected failures |
+| `TestMirrorOfAProjectKeepsAShreddedFileUntilItsRemovalOrRelease` | Stricter: one `NotContains` had a prefix that no key has |
+| The audit's records, the tracker of directories, the fixtures of scans, stripes and undone restores | The same assertions, with new fields or options |
+| `GetClockHistory` among the unordered methods, and `log-v5.digests` | It only reads. Only digests and counts of keys have changed, and no count of rejections |
+| Eight scripts deleted from `test/knownissues` | Go tests have their cases, except for **a rotation during a scan** (`--scans`), which none forces. Two simultaneous restores are interleaved on `Tree`, not as commands. An undone `guest forbid` is checked by a refused `guest create`, not by an earlier guest's read |
+| The new `TestDiskErasedAtAnyOperationFailsOnlyTheDatabase` | **It depends on the scheduler.** A goroutine of Pebble that stalls between its count and the rename erases the disk during the last write. A delay of 10 ms there failed 5 runs of 5. With a mutex around the injector and the assignment of `isErased`, delays of 7 to 14 ms passed 9 of 9 |
+| The new `TestArchiveOffersTheOtherFilesBesideAnUnscannedEdit` | An expected failure that passes with either result, so it would not announce a fix |
+
+## The most deleted lines since 572c61b2
+
+These are the 20 test files with the most deleted lines, and one that ties, without deleted scripts. The earlier verdicts on them hold.
+
+| File | Verdict |
+|---|---|
+| `log-v5.digests` | As strict. The log was recorded again, with one more command and none fewer |
+| `scan/writers_test.go` | As strict in virtual time, above. A refused mount now fails in CI |
+| `scan/renames_test.go` | As strict: the same sizes, rates and assertions in virtual time |
+| `protect/compaction_items_test.go` | Stricter: an expected failure now requires the detection of five changes |
+| `statcache/cache_test.go` | As strict: a closure became a function. Its new test is above |
+| `consensus/snapshot_resume_test.go` | As strict: 12 MiB and three cuts. Its new test needs about 3 s of the 60 s of a real keepalive |
+| `scan/writeback_test.go` | Stricter: FUSE and ext4 must be distrusted, and NFS must not. A reused mount number has its own expected failure |
+| `federation/claim_tracker_test.go` | An expected failure became a test of the reported gaps. `store/confirmation_test.go` has their effect |
+| `system/views_test.go` | Stricter: a restore exempts only the versions that it may have lost, and a successful protect must leave each durable |
+| `durability/reused_blocks_test.go` | As strict: a closure became a method. One new test |
+| `disk/disk_test.go` | Stricter: two failures must be noticed. A third case asserts the known limit |
+| `scan/scan_test.go` | As strict: a helper was split. A refused mount now fails in CI |
+| `retention/future_release_test.go` | Stricter: the deletion must follow the third run, and no earlier one |
+| `store/confirmation_test.go` | Stricter: an expected failure now counts the withdrawn disks in four states |
+| `system/history_test.go` | Stricter: both exemptions apply only to the affected versions or collections |
+| `system/invariants_test.go` | Stricter: without a fault a timeout is no refusal, and a fetch's exit code must match its files |
+| `system/command_tag_test.go` | Stricter: a tag or freeze that could always fail must now succeed if its items have copies |
+| `system/unattended_test.go` | As strict: without a job ID the protect must have failed |
+| `system/step_test.go` | Stricter: a usage error fails the run |
+| `durabilitytest/prune.go`, `ignored-cancellation.patch` | As strict: an exported name, and new context for the same bug |
+
+With deleted scripts, the first 20 are `log-v5.digests`, `scan/writers_test.go` and these. The reader compared each script's trigger with the tests of the commit that deleted it, by name and journal entry.
+
+| Script | Its test |
+|---|---|
+| `accepted_writes_cannot_be_repaired_on_ext4` | `TestAdmissionCountsOnlyTheFreeSpaceOfADisk` |
+| `restore_of_upgrade_backup_keeps_later_profile` | `TestRestoreOfVersion3EndsALaterLoginOfAnExistingUser` |
+| `agent_panics_at_start_on_full_disk` | `TestFailedOpenLeavesNoGoroutine`, `TestFullDiskAtAnyOperationFailsOnlyTheDatabase` |
+| `narrowing_exhausts_agent_memory_for_link_chain` | `TestChainThatMeetsAVersionedLinkTwiceIsNotSearchedExponentially` |
+| `disk_removal_blocks_local_repair_of_failed_disk` | `TestSchedulerFindsEveryRepairOfAnExhaustiveSearch`, which draws evacuations |
+| `repair_does_not_evict_from_full_disks` | `TestGroupsAreEvictedFromFullDisks` |
+| `stripe_stays_degraded_after_lowered_pledges` | `TestStripeWithoutATargetIsRewrittenInANarrowerLayout` |
+| `dead_store_leaves_lost_group_without_target` | `TestDeadStoreIsNoObstacleToAnExchange` |
+| `deep_path_exhausts_agent_descriptors` | `TestDeepPathHoldsNoDescriptorForEachAncestor` |
+| `concurrent_jobs_exhaust_agent_memory` | `TestJobWithoutRoomInTheBudgetReadsItsBlocksAgain`: the budget, not the process's memory |
+| `protect_makes_nonblocking_open_fail` | Only shortened. `TestNonblockingOpenSucceedsDuringACapture` is an expected failure |
+| `cut_link_stalls_snapshot_for_a_minute` | `TestSnapshotResumesBesideItsSilentStream` |
+| `automatic_compaction_makes_quota_refuse_protect` | `TestQuotaCountsCompactedDataOnce` |
+| `paused_site_does_not_repair_stripe_without_margin` | `TestSchedulerFindsEveryRepairOfAnExhaustiveSearch`, which draws pauses |
+| `lookup_returns_older_version_after_failover` | `TestLookupIsNeverOlderThanAnEarlierOneOfItsProfile` |
+| `leave_with_stopped_store_blocks_narrowing` | `TestLeaveWaitsForTheDeletionsOfAStoppedStore` |
+| `dead_store_counts_as_repair_room` | `TestStoreBeyondItsGracePeriodIsNoRoomForRepair` |
+| `fetch_crashes_at_thread_limit` | `TestSharesLeaveHalfOfALowLimit`: the shares, not a fetch under the limit |
+
+## docs/promises.md since 572c61b2
+
+| Change | Verdict |
+|---|---|
+| A refused write may exit 4 if it needs only nodes that are down | **Weaker** than exit code 6. The write is still refused, but after its timeout. It is the cost of [jobs that outlast an outage](../bugs/jobs/detached_job_fails_permanently_during_site_outage.md) |
+| `site leave` waits for its own stores' deletions | **A new limit**, which makes the promise of erasable disks true. The statement that only narrowings wait for `disk remove --erased` now omits the leave |
+| Every replica has the text of symbolic links | **A new limit** in the text. The product had it already |
+| The end of access wins over repeated changes | **A new limit** on this page. docs/design/consensus.md had it already |
+| A restore's fragments are outside the pledges | The same: two other rows said so |
+| Regeneration uses only unchanged blocks | The same for the stored bytes. The former text excluded the whole group |
+| Archived files, rewritten stripes, only narrowings wait, no exceptions for refused releases | Stronger |
