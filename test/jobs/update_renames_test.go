@@ -107,3 +107,21 @@ func TestScheduleRemovesADirectoryThatAFileHasReplaced(t *testing.T) {
 		f.runCommand(0, "fetch", "study:", f.t.TempDir())
 	})
 }
+
+// An expected failure: see docs/known-issues.md.
+func TestScheduleRemovesADeletedFileBesideARenamedAndAnUnchangedTwin(t *testing.T) {
+	runFixture(t, newSmallFiles(), func(f *fixture) {
+		for _, path := range []string{"raw/original", "raw/unchanged", "outside"} {
+			f.applyStep("cp-p - " + path)
+		}
+		f.createSavedProject("data:")
+		for _, step := range []string{"run", "mv outside new", "rm raw/original", "run"} {
+			f.applyStep(step)
+		}
+		require.Equal(f.t, "private", f.readSharedCopy("data/raw/original"), "the expected failure is absent; update docs/known-issues.md")
+		f.applyStep("protect new")
+		f.applyStep("run")
+		f.runCommand(3, "stat", "study:data/raw/original")
+		f.t.Skip("expected failure: the deleted file stays until the new path of its twin is saved")
+	})
+}
