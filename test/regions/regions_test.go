@@ -163,6 +163,7 @@ var testCases = []struct {
 	{"a rename through a restricted path keeps the region", testDirectoryRenamedThroughRule},
 	{"a rename out of a new parent keeps the region", testDirectoryRenamedOutOfNewParent},
 	{"a rename of a new directory into an unrelated region is refused", testNewDirectoryRenamedIntoUnrelatedRegion},
+	{"a rename beneath a renamed parent keeps the region", testDirectoryRenamedBeneathRenamedParent},
 }
 
 func TestRegions(t *testing.T) {

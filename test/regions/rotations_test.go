@@ -70,3 +70,18 @@ func testNewDirectoryRenamedIntoUnrelatedRegion(f fixture) {
 	f.requireExit(0, "protect", "crossed:")
 	f.requireRegion("north", "crossed:n1/a")
 }
+
+func testDirectoryRenamedBeneathRenamedParent(f fixture) {
+	directory := f.publishFiles("parents", "run/n/a", "staging/n/a", "staging/public/a", "incoming/a")
+	f.requireExit(0, "protect", "parents:run/n", "--region", "north")
+	f.renamePath(directory, "run", "first")
+	f.renamePath(directory, "staging", "run")
+	f.renamePath(directory, "run/n", "day1")
+	f.renamePath(directory, "run/public", "open")
+	f.renamePath(directory, "incoming", "batch")
+	f.createDirectory(directory, "run/n", "parents")
+	f.renamePath(directory, "run/n", "batch/day2")
+	f.requireExit(0, "protect", "parents:")
+	f.requireRegion("north", "parents:day1/a", "parents:batch/day2/a")
+	f.requireRegion("valley", "parents:open/a", "parents:batch/a")
+}

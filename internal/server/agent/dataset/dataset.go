@@ -75,6 +75,8 @@ type Entry struct {
 // Event is a notification that the entry at Path may have changed.
 type Event struct {
 	Path string
+	// RenamedPath is set with IsSubtree if Path is outdated, because an ancestor was renamed after its AddDirectory.
+	RenamedPath string
 	// IsSubtree is set if a directory appeared or vanished. With the empty Path, it means that
 	// notifications were lost.
 	IsSubtree bool

@@ -30,7 +30,9 @@ type Watcher struct {
 	// hasReportedLimit is guarded by notifier.mutex.
 	hasReportedLimit bool
 	// paths holds the directories by watch descriptor, and is nil after Close. notifier.mutex guards it.
-	paths map[int32]string
+	paths map[int32]*watchedDirectory
+	// renames is guarded by notifier.mutex.
+	renames renameLog
 	// deniedPaths has the arguments of MarkDenied that AddDirectory has not had since. notifier.mutex guards it.
 	deniedPaths map[string]bool
 }
@@ -65,7 +67,7 @@ func openNotifier() (err error) {
 func NewWatcher(visit func(Event)) (*Watcher, error) {
 	notifier.mutex.Lock()
 	defer notifier.mutex.Unlock()
-	return &Watcher{visit: visit, paths: map[int32]string{}, deniedPaths: map[string]bool{}}, openNotifier()
+	return &Watcher{visit: visit, paths: map[int32]*watchedDirectory{}, deniedPaths: map[string]bool{}}, openNotifier()
 }
 
 // Close removes the watches that no other Watcher has.
@@ -92,6 +94,9 @@ func (w *Watcher) AddDirectory(directory *Directory, path string) {
 	descriptorPath := "/proc/self/fd/" + strconv.Itoa(directory.descriptor)
 	// Adding a watch checks this permission, so a hung mount blocks here, before the lock that all share.
 	_ = unix.Access(descriptorPath, unix.R_OK)
+	if w.visit != nil {
+		FlushEvents() // A queued rename of an earlier directory at path must not apply to this one.
+	}
 	notifier.mutex.Lock()
 	defer notifier.mutex.Unlock()
 	if w.paths == nil || openNotifier() != nil {
@@ -101,14 +106,15 @@ func (w *Watcher) AddDirectory(directory *Directory, path string) {
 	descriptor, err := unix.InotifyAddWatch(notifier.descriptor, descriptorPath, watchMask)
 	watch := int32(descriptor)
 	_, isKnown := w.paths[watch]
+	watched := &watchedDirectory{path: path, renamedPath: path, renameCount: w.renames.totalCount}
 	switch {
 	case err == unix.ENOSPC: //nolint:errorlint // A bare Errno.
 		w.reportLimit("fs.inotify.max_user_watches")
 	case err != nil:
 	case isKnown:
-		w.paths[watch] = path
+		w.paths[watch] = watched
 	case len(w.paths) < maxWatchCount:
-		w.paths[watch], notifier.watchers[watch] = path, append(notifier.watchers[watch], w)
+		w.paths[watch], notifier.watchers[watch] = watched, append(notifier.watchers[watch], w)
 	default:
 		removeUnusedWatch(watch)
 		w.reportLimit(strconv.Itoa(maxWatchCount) + " directories of a collection")
@@ -213,15 +219,34 @@ func dispatchEvent(watch int32, mask, cookie uint32, name string) {
 }
 
 func (w *Watcher) reportEvent(watch int32, mask, cookie uint32, name string) {
-	switch directory := w.paths[watch]; {
+	switch directory := w.paths[watch].path; {
 	case directory == "" && mask&(unix.IN_Q_OVERFLOW|unix.IN_IGNORED|unix.IN_MOVE_SELF) != 0:
 		w.visit(Event{IsSubtree: true})
 	case name != "" || directory == "" && mask&unix.IN_ATTRIB != 0:
-		w.visit(Event{
+		event := Event{
 			Path:      JoinPath(directory, name),
 			IsSubtree: mask&unix.IN_ISDIR != 0 && mask&(unix.IN_CREATE|unix.IN_DELETE|unix.IN_MOVE) != 0,
 			IsRemoval: mask&unix.IN_DELETE != 0, IsRenameTarget: mask&unix.IN_MOVED_TO != 0,
 			IsCreation: mask&unix.IN_CREATE != 0, RenameID: cookie,
-		})
+		}
+		if event.IsSubtree {
+			event.RenamedPath = w.trackRenames(w.paths[watch], mask, cookie, name)
+		}
+		w.visit(event)
 	}
+}
+
+// trackRenames takes an event of the subdirectory name of parent, and returns its RenamedPath.
+func (w *Watcher) trackRenames(parent *watchedDirectory, mask, cookie uint32, name string) string {
+	w.renames.applyRenames(parent)
+	path := JoinPath(parent.renamedPath, name)
+	if mask&unix.IN_MOVED_FROM != 0 {
+		w.renames.addSource(cookie, path)
+	} else if mask&unix.IN_MOVED_TO != 0 {
+		w.renames.setTarget(cookie, path)
+	}
+	if parent.renamedPath == parent.path {
+		return ""
+	}
+	return path
 }

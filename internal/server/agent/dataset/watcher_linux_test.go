@@ -38,3 +38,58 @@ func TestFlushEventsDeliversACreationAndItsRenameInOrder(t *testing.T) {
 		{Path: "b", IsSubtree: true, IsRenameTarget: true, RenameID: renameID},
 	}, events)
 }
+
+func TestEventsBeneathARenamedDirectoryHaveItsNewPath(t *testing.T) {
+	rootPath := t.TempDir()
+	var mutex sync.Mutex
+	var renamedPaths []string
+	watcher, err := NewWatcher(func(event Event) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if filepath.Base(event.Path) == "probe" {
+			renamedPaths = append(renamedPaths, event.RenamedPath)
+		}
+	})
+	require.NoError(t, err)
+	defer watcher.Close()
+	createWatched := func(path string) {
+		require.NoError(t, os.MkdirAll(filepath.Join(rootPath, path), 0o755))
+		directory, err := OpenRoot([]string{"/"}, filepath.Join(rootPath, path))
+		require.NoError(t, err)
+		defer directory.Close()
+		watcher.AddDirectory(directory, path)
+	}
+	renamePath := func(source, target string) {
+		require.NoError(t, os.Rename(filepath.Join(rootPath, source), filepath.Join(rootPath, target)))
+	}
+	for _, path := range []string{"", "a", "a/inner", "ab"} {
+		createWatched(path)
+	}
+	renamePath("a", "b")
+	createWatched("a")
+	renamePath("b/inner", "b/moved")
+	renamePath("b", "c")
+	for _, path := range []string{"c", "c/moved", "a", "ab"} {
+		require.NoError(t, os.Mkdir(filepath.Join(rootPath, path, "probe"), 0o755))
+	}
+
+	FlushEvents()
+	mutex.Lock()
+	defer mutex.Unlock()
+	require.Equal(t, []string{"c/probe", "c/moved/probe", "", ""}, renamedPaths)
+}
+
+func TestRenameLogRetainsTheLastRenames(t *testing.T) {
+	var log renameLog
+	for id := range uint32(2 * maxRenameCount) {
+		log.addSource(id, "without-target")
+	}
+	log.addSource(0, "a")
+	log.setTarget(0, "b")
+	require.Len(t, log.renames, maxRenameCount)
+	for path, expected := range map[string]string{"a/c": "b/c", "without-target": "without-target"} {
+		directory := &watchedDirectory{path: path, renamedPath: path}
+		log.applyRenames(directory)
+		require.Equal(t, expected, directory.renamedPath)
+	}
+}

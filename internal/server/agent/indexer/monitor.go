@@ -1,6 +1,7 @@
 package indexer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -161,7 +162,9 @@ func (m *monitor) handleEvent(event dataset.Event) {
 		scope = scan.ScopeSubtree
 	}
 	if event.IsSubtree && event.Path != "" {
-		m.Indexer.ObserveDirectoryEvent(m.Name, event)
+		observed := event
+		observed.Path = cmp.Or(event.RenamedPath, event.Path)
+		m.Indexer.ObserveDirectoryEvent(m.Name, observed)
 	}
 	if !event.IsRenameTarget || len(event.Path) > names.MaxPathSize || !m.queue.AddRenameTarget(event.Path, scope) {
 		m.addChange(event.Path, scope)
