@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -123,5 +124,25 @@ func TestScheduleRemovesADeletedFileBesideARenamedAndAnUnchangedTwin(t *testing.
 		f.applyStep("run")
 		f.runCommand(3, "stat", "study:data/raw/original")
 		f.t.Skip("expected failure: the deleted file stays until the new path of its twin is saved")
+	})
+}
+
+func TestScheduleKeepsARenamedFileBesideManyTwinsAtSavedPaths(t *testing.T) {
+	runFixture(t, newSmallFiles(), func(f *fixture) {
+		const twinCount = 20 // An update tells only 16 equal entries apart.
+		f.applyStep("cp-p - raw/original")
+		for index := range twinCount {
+			f.applyStep(fmt.Sprint("cp-p - raw/twin", index))
+		}
+		f.createSavedProject("data:")
+		f.applyStep("run")
+		for index := range twinCount {
+			f.applyStep(fmt.Sprintf("mv raw/twin%d raw/renamed%d", index, index))
+		}
+		f.applyStep("mv raw/original new")
+		for range 2 {
+			f.applyStep("run")
+			require.Equal(f.t, "private", f.readSharedCopy("data/raw/original"))
+		}
 	})
 }

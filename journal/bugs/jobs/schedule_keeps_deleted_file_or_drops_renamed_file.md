@@ -27,6 +27,8 @@ former limit. Neither was timed.
 
 **Regression.** A tester (a model) found that a renamed file was dropped if its twin had gone to a saved path. Saved and pinned entries with that content and mtime
 now count as possible targets too. So beside a third equal file, a deleted twin of a renamed file still stays until the new path is saved.
+The same tester found that only 16 of those entries counted, so that 20 twins at saved paths still dropped the file. They now have a counter of their own;
+`TestScheduleKeepsARenamedFileBesideManyTwinsAtSavedPaths` failed without it.
 
 **Tests.** Twelve new cases of `TestScheduleTellsARenameFromTheDeletionOfADuplicatedFile`, of which six failed without the fix, and
 `TestScheduleRemovesADirectoryThatAFileHasReplaced`. The tester's script holds.

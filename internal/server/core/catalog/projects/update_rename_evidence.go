@@ -38,6 +38,8 @@ func getNamedRenameKey(file *pb.FileVersion) namedRenameKey {
 type renameEvidence struct {
 	// settledIDs has the entries that are not withheld, as results of appendEntryID.
 	settledIDs map[renameKey][]uint64
+	// settledCounts counts those entries, also beyond maxEntryIDCount.
+	settledCounts map[renameKey]uint32
 	// missingCounts counts the missing items by their results of countNewPaths, except for 0.
 	missingCounts map[renameKey]map[uint32]uint32
 	// missingCountsByName counts the same items, and withheldCountsByName the withheld entries of their keys.
@@ -49,7 +51,10 @@ func (c *itemChange) loadRenameEvidence(ctx context.Context) error {
 	if c.renameEvidence != nil {
 		return nil
 	}
-	evidence := &renameEvidence{map[renameKey][]uint64{}, map[renameKey]map[uint32]uint32{}, map[namedRenameKey]uint32{}, map[namedRenameKey]uint32{}}
+	evidence := &renameEvidence{
+		settledIDs: map[renameKey][]uint64{}, settledCounts: map[renameKey]uint32{}, missingCounts: map[renameKey]map[uint32]uint32{},
+		missingCountsByName: map[namedRenameKey]uint32{}, withheldCountsByName: map[namedRenameKey]uint32{},
+	}
 	c.renameEvidence = evidence
 	var sources []*itemSource
 	for _, collection := range c.resolved.Collections {
@@ -63,6 +68,7 @@ func (c *itemChange) loadRenameEvidence(ctx context.Context) error {
 				evidence.withheldCountsByName[getNamedRenameKey(entry.current)]++
 			} else if c.getWithheldCount(entry.current) > 0 {
 				evidence.settledIDs[key] = source.appendEntryID(evidence.settledIDs[key], entry.current.Path)
+				evidence.settledCounts[key]++
 			}
 		})
 		if err != nil {
@@ -143,6 +149,6 @@ func (s *itemSource) isRenamed(item *pb.FileVersion) bool {
 	}
 	key := getNamedRenameKey(item)
 	// The other items may have gone to saved paths, which an earlier update may have pinned.
-	settledCount := uint32(len(evidence.settledIDs[key.renameKey]))
+	settledCount := evidence.settledCounts[key.renameKey]
 	return competingCount <= newPathCount+settledCount || evidence.withheldCountsByName[key] >= max(evidence.missingCountsByName[key], 1)
 }
