@@ -131,6 +131,7 @@ Another model read these changes, which it had not written. It ran only the test
 | Eight scripts deleted from `test/knownissues` | Go tests have their cases, except for **a rotation during a scan** (`--scans`), which none forces. Two simultaneous restores are interleaved on `Tree`, not as commands. An undone `guest forbid` is checked by a refused `guest create`, not by an earlier guest's read |
 | The new `TestDiskErasedAtAnyOperationFailsOnlyTheDatabase` | **It depends on the scheduler.** A goroutine of Pebble that stalls between its count and the rename erases the disk during the last write. A delay of 10 ms there failed 5 runs of 5. With a mutex around the injector and the assignment of `isErased`, delays of 7 to 14 ms passed 9 of 9 |
 | The new `TestArchiveOffersTheOtherFilesBesideAnUnscannedEdit` | An expected failure that passes with either result, so it would not announce a fix |
+| The later commits, up to 728cd741 | They only add tests and cases |
 
 ## The most deleted lines since 572c61b2
 
