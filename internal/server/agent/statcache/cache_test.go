@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -164,14 +165,18 @@ func TestFullDiskAtAnyOperationFailsOnlyTheDatabase(t *testing.T) {
 // Each run erases the first disk at a later operation of a start that writes and flushes.
 func TestDiskErasedAtAnyOperationFailsOnlyTheDatabase(t *testing.T) {
 	for _, hasDatabase := range []bool{false, true} {
-		for erasingOperation, isErased := int64(1), true; isErased; erasingOperation++ {
-			var operationCount atomic.Int64
+		for erasingOperation, isErased := 1, true; isErased; erasingOperation++ {
+			// mutex guards the next two variables, and is held during the erasure.
+			var mutex sync.Mutex
+			operationCount, mayErase := 0, true
 			directories, erasedDirectory := []string{t.TempDir(), t.TempDir()}, filepath.Join(t.TempDir(), "erased")
 			if hasDatabase {
 				useCache(t, directories, func(cache *Cache, _ *Database) { require.NoError(t, writeAndFlush(cache)) })
 			}
 			fileSystem := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error {
-				if operationCount.Add(1) == erasingOperation {
+				mutex.Lock()
+				defer mutex.Unlock()
+				if operationCount++; mayErase && operationCount == erasingOperation {
 					assert.NoError(t, errors.Join(os.Rename(directories[0], erasedDirectory), os.Mkdir(directories[0], 0o700)))
 				}
 				return nil
@@ -179,8 +184,10 @@ func TestDiskErasedAtAnyOperationFailsOnlyTheDatabase(t *testing.T) {
 			cache, err := openCache(fileSystem, directories, logger)
 			require.NoError(t, err)
 			_ = writeAndFlush(cache)
-			isErased = operationCount.Add(erasingOperation) >= 2*erasingOperation // No later operation erases the disk.
-			_ = writeAndFlush(cache)                                              // It may be the first to notice the erasure.
+			mutex.Lock()
+			isErased, mayErase = operationCount >= erasingOperation, false
+			mutex.Unlock()
+			_ = writeAndFlush(cache) // It may be the first to notice the erasure.
 			require.NoError(t, writeAndFlush(cache), "operation %d", erasingOperation)
 			cache.Close()
 		}
