@@ -283,3 +283,18 @@ func TestUndoneRestoreKeepsItsTransfers(t *testing.T) {
 		f.t.Skip("expected failure: the core repeats no transfer, which would give away the files that only the surviving history has")
 	})
 }
+
+// An expected failure: see journal/bugs/restore/undone_restore_returns_removed_files.md.
+func TestUndoneRestoreKeepsItsExpulsions(t *testing.T) {
+	const isolatedSite, expelledSite = "site02", "site05"
+	undoneRestore{isolatedSite: isolatedSite, makeChanges: func(f *federation) {
+		f.RunAsAdmin(f.t, owner, "site", "expel", expelledSite)
+		result := f.RequireExit(f.t, 0, f.GetAdminProfile(isolatedSite), "site", "expel", expelledSite, "--json")
+		require.Regexp(f.t, `"approval_count": ?2,\s*"required_count": ?2`, string(result.Stdout))
+	}, verify: func(f *federation) {
+		time.Sleep(time.Minute)
+		_, err := f.RunCommand(f.t.Context(), f.GetUserProfile(expelledSite), "project", "create", "of-expelled")
+		require.NoError(f.t, err, "the expected failure is absent; update docs/known-issues.md")
+		f.t.Skip("expected failure: the core repeats no approval of an expulsion")
+	}}.runTest(t)
+}

@@ -29,6 +29,8 @@ const (
 	retryInterval = 500 * time.Millisecond
 	// consensusTimeout spans an election.
 	consensusTimeout = 10 * time.Second
+	// postponementTimeout bounds the time for which failing removals postpone the disabling of their users.
+	postponementTimeout = 2 * time.Minute
 )
 
 // List is the content of the state file. It covers all sites, since the state shows whether another core has repeated a change.
@@ -87,6 +89,8 @@ type repeater struct {
 	runtime *node.Runtime
 	replica *consensus.Node
 	pending List
+	// firstFailureTime is zero until a removal fails.
+	firstFailureTime time.Time
 }
 
 func (r *repeater) waitLinearizable(ctx context.Context, group raftgroup.ID) error {
@@ -115,25 +119,48 @@ func (r *repeater) repeatPending(ctx context.Context) error {
 	if err := r.repeatCredentials(ctx, appliedIndex); err != nil {
 		return err
 	}
-	for ; len(r.pending.Removals) > 0; r.pending.Removals = r.pending.Removals[1:] {
-		if removal := r.pending.Removals[0]; raftgroup.IsLaterHistory(removal.LogIndex, appliedIndex) {
-			if err := r.repeatRemoval(ctx, removal); err != nil {
-				return err
-			}
+	err := r.drainRemovals(func(removal sharing.Removal) error {
+		if !raftgroup.IsLaterHistory(removal.LogIndex, appliedIndex) {
+			return nil
 		}
+		return r.repeatRemoval(ctx, removal)
+	})
+	if err != nil {
+		return err
 	}
 	return r.repeatCredentials(ctx, appliedIndex)
 }
 
-// repeatCredentials postpones the disabling of each user for whom a pending removal may act.
+// drainRemovals stops at the first removal for which repeat fails, and moves it to the end, so that it blocks no other.
+func (r *repeater) drainRemovals(repeat func(sharing.Removal) error) error {
+	for len(r.pending.Removals) > 0 {
+		removal := r.pending.Removals[0]
+		r.pending.Removals = r.pending.Removals[1:]
+		if err := repeat(removal); err != nil {
+			r.pending.Removals = append(r.pending.Removals, removal)
+			if r.firstFailureTime.IsZero() {
+				r.firstFailureTime = time.Now()
+			}
+			return err
+		}
+	}
+	return nil
+}
+
+// isPostponed reports whether revocation disables a user for whom a pending removal may act, until postponementTimeout.
+func (r *repeater) isPostponed(revocation membership.Revocation) bool {
+	address := revocation.Name + "@" + revocation.Site
+	needsUser := func(removal sharing.Removal) bool { return removal.User == address || removal.Owner == address }
+	isTimedOut := !r.firstFailureTime.IsZero() && time.Since(r.firstFailureTime) >= postponementTimeout
+	return revocation.IsDisabling && !isTimedOut && slices.ContainsFunc(r.pending.Removals, needsUser)
+}
+
 func (r *repeater) repeatCredentials(ctx context.Context, appliedIndex uint64) (err error) {
 	r.pending.Credentials = slices.DeleteFunc(r.pending.Credentials, func(revocation membership.Revocation) bool {
 		if !raftgroup.IsLaterHistory(revocation.LogIndex, appliedIndex) {
 			return true
 		}
-		address := revocation.Name + "@" + revocation.Site
-		needsUser := func(removal sharing.Removal) bool { return removal.User == address || removal.Owner == address }
-		if err != nil || revocation.IsDisabling && slices.ContainsFunc(r.pending.Removals, needsUser) {
+		if err != nil || r.isPostponed(revocation) {
 			return false
 		}
 		var command *pb.AccessCommand

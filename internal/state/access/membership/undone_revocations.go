@@ -19,7 +19,7 @@ const lastChangePrefix = "mC" // + site@kind/name: log index and time, 8 bytes e
 
 // The kind of a revocation of credentials is their role. These are the other kinds.
 const (
-	// kindCreation is the creation of a user after a restore, which also revokes that name.
+	// kindCreation is the creation of a user. After a restore it also revokes that name.
 	kindCreation = "creation"
 	// kindDisabling is `user disable` or `user enable`.
 	kindDisabling = "disabling"
@@ -141,12 +141,16 @@ func listRestrictions(reader kv.Reader, registry *pb.SiteRegistry, site *pb.Site
 }
 
 // FindCommand returns the command that repeats r in the state of another history. It returns nil if that has a later change
-// of the same subject, such as the repetition by another core.
+// of the same subject, such as the repetition by another core, or has created the user later.
 func (r Revocation) FindCommand(reader kv.Reader) (*pb.AccessCommand, error) {
 	registry, err := GetRegistry(reader)
 	change, changeErr := r.getLastChange(reader)
-	if err := cmp.Or(err, changeErr); err != nil {
+	creation, creationErr := getLastChange(reader, r.Site, kindCreation, r.Name)
+	if err := cmp.Or(err, changeErr, creationErr); err != nil {
 		return nil, err
+	}
+	if r.Role == principal.RoleUser {
+		change.timeNanos = max(change.timeNanos, creation.timeNanos)
 	}
 	site := FindSite(registry, r.Site)
 	if site == nil || r.TimeNanos != 0 && change.timeNanos > r.TimeNanos || r.Role.IsSiteNode() && !bytes.Equal(r.CaCertificate, site.CaCertificate) {

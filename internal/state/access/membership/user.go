@@ -99,6 +99,8 @@ func (t *transaction) saveUser(name string, user *pb.User) (*pb.User, error) {
 		if _, err := t.saveRegistry(); err != nil {
 			return nil, err
 		}
+	}
+	if user.Version == 0 {
 		if err := saveLastChange(t, t.entry, t.actorSite, kindCreation, name); err != nil {
 			return nil, err
 		}

@@ -20,8 +20,6 @@ type Removal struct {
 	Revocation
 	Tag   string        `json:"tag,omitempty"`
 	Paths []RemovedPath `json:"paths,omitempty"`
-	// RestoredIndex is the last index of the state that the restore began with.
-	RestoredIndex uint64 `json:"restored_index"`
 	// IsUnconfirmed states that the site of User was suspended, so a profile that the restore had revived may have acted.
 	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
 }
@@ -64,13 +62,8 @@ func listRemovalsOfName(reader kv.Reader, registry *pb.SiteRegistry, access *Acc
 		case record.Action == "remove" || record.Action == "delete-tag" || record.Action == "unpublish":
 			removal := Removal{Tag: record.Tag, Revocation: Revocation{
 				LogIndex: logIndex, TimeNanos: record.TimeNs, Action: record.Action, User: record.User, Name: access.Name,
-				NameID: access.GetID(), Owner: access.getOwner(),
+				NameID: access.GetID(), Owner: access.getOwner(), RestoredIndexes: listRestoredIndexes(registry, logIndex),
 			}}
-			for _, ancestor := range registry.History.GetAncestors() {
-				if ancestor.RestoredIndex < logIndex {
-					removal.RestoredIndex = ancestor.RestoredIndex
-				}
-			}
 			_, siteName, _ := strings.Cut(record.User, "@")
 			site := membership.FindSite(registry, siteName)
 			removal.IsUnconfirmed = site.GetIsSuspended() || record.TimeNs < site.GetConfirmationTimeNs()
@@ -122,8 +115,12 @@ func (r Removal) mayBeOfRevivedProfile(reader kv.Reader) (bool, error) {
 	if !r.IsUnconfirmed {
 		return false, nil
 	}
+	forkIndex, err := r.getForkIndex(reader)
+	if err != nil {
+		return false, err
+	}
 	name, site, _ := strings.Cut(r.User, "@")
-	err := membership.VerifyNotRevoked(reader, principal.Principal{Site: site, Role: principal.RoleUser, Name: name, Generation: r.RestoredIndex})
+	err = membership.VerifyNotRevoked(reader, principal.Principal{Site: site, Role: principal.RoleUser, Name: name, Generation: forkIndex})
 	if errcode.IsRefusal(err) {
 		return true, nil
 	}
@@ -132,8 +129,8 @@ func (r Removal) mayBeOfRevivedProfile(reader kv.Reader) (bool, error) {
 
 // listProjectCommands returns one command for each collection, since the user may lack the right to some.
 func (r Removal) listProjectCommands(reader kv.Reader, access *Access) (commands []*pb.SharingCommand, _ error) {
-	paths, err := r.listPendingPaths(reader, access.GetID())
 	collections, listErr := ListProjectCollections(reader, access.Project)
+	paths, err := r.listPendingPaths(reader, access.Project, collections)
 	user, userErr := r.selectUser(reader, access)
 	if err := cmp.Or(err, listErr, userErr); err != nil {
 		return nil, err
@@ -152,28 +149,66 @@ func (r Removal) listProjectCommands(reader kv.Reader, access *Access) (commands
 	return commands, nil
 }
 
-// listPendingPaths returns, by collection, the paths of r that the project with id has not removed since the restored state,
-// and within which it has added nothing since r. Their removal would withdraw later files from the tags.
-func (r Removal) listPendingPaths(reader kv.Reader, id uint64) (map[string][]*pb.ProjectPath, error) {
+// listPendingPaths returns, by collection, the paths of r that project still has to remove. It omits a path that project has
+// removed to the same effect since the fork, one within which it has added since r, and one whose removal would irreversibly
+// withdraw what it has added since the fork.
+func (r Removal) listPendingPaths(reader kv.Reader, project *pb.Project, collections []*pb.Collection) (map[string][]*pb.ProjectPath, error) {
+	forkIndex, err := r.getForkIndex(reader)
+	if err != nil {
+		return nil, err
+	}
+	collectionsByName := map[string]*pb.Collection{}
+	for _, collection := range collections {
+		collectionsByName[collection.Name] = collection
+	}
+	isWithdrawal := func(user string, path []byte) bool {
+		name, _ := names.SplitProjectPath(path)
+		return NeedsHolds(project) && MayWithdraw(user, project, collectionsByName[name])
+	}
 	isSuperseded := map[string]bool{}
-	err := scanIndexedHistory(reader, id, func(logIndex uint64, record *pb.AuditRecord) error {
-		for _, path := range record.Paths {
-			if record.Action == "remove" && record.Tag == r.Tag && logIndex > r.RestoredIndex {
-				isSuperseded[string(path)] = true
-			} else if record.Action == "add" && r.Tag == "" && record.TimeNs > r.TimeNanos {
-				for ancestor := range names.WalkAncestors(path) {
-					isSuperseded[string(ancestor)] = true
+	var addedPaths [][]byte
+	heldPathCount := 0 // The length of the prefix of addedPaths that precedes a freeze or a tag from which r withdraws.
+	err = scanIndexedHistory(reader, project.Id, func(logIndex uint64, record *pb.AuditRecord) error {
+		switch {
+		case logIndex <= forkIndex:
+		case record.Action == "remove" && record.Tag == r.Tag:
+			for _, path := range record.Paths {
+				if isWithdrawal(record.User, path) || !isWithdrawal(r.User, path) {
+					isSuperseded[string(path)] = true
 				}
 			}
+		case record.Action == "add" || record.Action == "update":
+			addedPaths = append(addedPaths, record.Paths...)
+			if record.OmittedPathCount > 0 || len(record.Paths) == 0 {
+				addedPaths = append(addedPaths, nil) // The root covers the paths that record lacks.
+			}
+			if record.Action == "add" && r.Tag == "" && record.TimeNs > r.TimeNanos {
+				insertAncestors(isSuperseded, record.Paths)
+			}
+		case record.Action == "tag" && record.Tag == r.Tag, r.Tag == "" && (record.Action == "tag" || record.Action == "freeze"):
+			heldPathCount = len(addedPaths)
 		}
 		return nil
 	})
 	paths := map[string][]*pb.ProjectPath{}
 	for _, removed := range r.Paths {
-		if !isSuperseded[string(removed.Path)] {
-			collection, path := names.SplitProjectPath(removed.Path)
-			paths[collection] = append(paths[collection], &pb.ProjectPath{Collection: collection, Path: path})
+		overlapsRemoval := func(added []byte) bool {
+			return names.IsWithin(added, removed.Path) || names.IsWithin(removed.Path, added)
 		}
+		if isSuperseded[string(removed.Path)] || isWithdrawal(r.User, removed.Path) && slices.ContainsFunc(addedPaths[:heldPathCount], overlapsRemoval) {
+			continue
+		}
+		collection, path := names.SplitProjectPath(removed.Path)
+		paths[collection] = append(paths[collection], &pb.ProjectPath{Collection: collection, Path: path})
 	}
 	return paths, err
+}
+
+// insertAncestors inserts paths and their ancestors into set.
+func insertAncestors(set map[string]bool, paths [][]byte) {
+	for _, path := range paths {
+		for ancestor := range names.WalkAncestors(path) {
+			set[string(ancestor)] = true
+		}
+	}
 }

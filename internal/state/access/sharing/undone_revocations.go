@@ -13,6 +13,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/names"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/raftgroup"
+	"github.com/fedstore/fedstore/internal/state/access/membership"
 )
 
 // Revocation is a change that has ended or bounded access after a restore. Name identifies its subject, because the owner
@@ -30,11 +31,37 @@ type Revocation struct {
 	// NameID and Owner are those of Name in the same history, or zero if it was deleted.
 	NameID uint64 `json:"name_id,omitempty"`
 	Owner  string `json:"owner,omitempty"`
+	// RestoredIndexes has, for each restore that preceded LogIndex, the last index of the state that it began with.
+	RestoredIndexes []uint64 `json:"restored_indexes,omitempty"`
+}
+
+func listRestoredIndexes(registry *pb.SiteRegistry, logIndex uint64) (indexes []uint64) {
+	for _, ancestor := range registry.History.GetAncestors() {
+		if ancestor.RestoredIndex < logIndex {
+			indexes = append(indexes, ancestor.RestoredIndex)
+		}
+	}
+	return indexes
+}
+
+// getForkIndex returns the last log index that the history of r shares with that of reader. Several restores may be undone.
+func (r Revocation) getForkIndex(reader kv.Reader) (forkIndex uint64, _ error) {
+	registry, err := membership.GetRegistry(reader)
+	for _, index := range r.RestoredIndexes {
+		if !raftgroup.IsLaterHistory(index, registry.GetHistory().GetFirstIndex()) {
+			forkIndex = max(forkIndex, index)
+		}
+	}
+	return forkIndex, err
 }
 
 // ListRevocations returns, oldest first, the revocations that users have made since the first restore. A later grant
 // cancels none, since it may be narrower than the grant of another history. A deleted group has the action of a deleted project.
 func ListRevocations(reader kv.Reader) ([]Revocation, error) {
+	registry, err := membership.GetRegistry(reader)
+	if err != nil {
+		return nil, err
+	}
 	type subject struct{ name, action, targetUser string }
 	latest := map[subject]Revocation{}
 	addRecord := func(logIndex uint64, record *pb.AuditRecord) {
@@ -45,6 +72,7 @@ func ListRevocations(reader kv.Reader) ([]Revocation, error) {
 			latest[key] = Revocation{
 				LogIndex: logIndex, TimeNanos: record.TimeNs, Action: record.Action, User: record.User, Name: record.Name,
 				TargetUser: record.TargetUser, Role: record.Role, ExpiresNanos: record.ExpiresNs,
+				RestoredIndexes: listRestoredIndexes(registry, logIndex),
 			}
 		}
 	}
@@ -124,7 +152,7 @@ func (r Revocation) isSameName(access *Access) bool {
 
 // selectUser returns the owner if r.User, whose access is given, has no right to repeat r: only the other history may have
 // appointed or added that user. Another owner's name that is merely equal is left to reject r.User, and so
-// is a history that has disabled or revoked that user.
+// is a history that has disabled that user, or revoked them since the fork.
 func (r Revocation) selectUser(reader kv.Reader, access *Access) (string, error) {
 	err := RequireEnabledUser(reader, r.User)
 	isRefused := errcode.IsRefusal(err)
@@ -135,8 +163,12 @@ func (r Revocation) selectUser(reader kv.Reader, access *Access) (string, error)
 	hasRight := access.Role == RoleOwner || access.Role == RoleManager && (access.Collection == nil || r.Action == "revoke") ||
 		access.Group != nil && r.Action == "revoke" && r.User == r.TargetUser
 	hasLostRight := errcode.Get(err) == errcode.Denied
-	err = ScanHistory(reader, access.GetID(), func(record *pb.AuditRecord) error {
-		hasLostRight = hasLostRight || record.TargetUser == r.User && record.Action == "revoke" && record.TimeNs < r.TimeNanos
+	forkIndex, err := r.getForkIndex(reader)
+	if err != nil {
+		return "", err
+	}
+	err = scanIndexedHistory(reader, access.GetID(), func(logIndex uint64, record *pb.AuditRecord) error {
+		hasLostRight = hasLostRight || logIndex > forkIndex && record.TargetUser == r.User && record.Action == "revoke" && record.TimeNs < r.TimeNanos
 		return nil
 	})
 	if r.isSameName(access) && !hasLostRight && (isRefused || !hasRight) {
