@@ -10,6 +10,7 @@ import (
 	"github.com/fedstore/fedstore/internal/base/version"
 	"github.com/fedstore/fedstore/internal/format/erasure"
 	"github.com/fedstore/fedstore/internal/server/store/correction"
+	"github.com/fedstore/fedstore/internal/server/store/disk"
 	"github.com/fedstore/fedstore/internal/server/store/storetest"
 	"github.com/fedstore/fedstore/internal/state/placement"
 )
@@ -93,4 +94,61 @@ func TestReportOfDamageNamesItsRowsBesideALostFragment(t *testing.T) {
 			require.Equal(t, uint64(1<<16|placement.LostFragmentBit), rowMask)
 		})
 	}
+}
+
+func (f *maintenanceFixture) setDamagedRowMask(stripe *pb.Stripe, rowMask uint64) {
+	f.updateStripe(stripe.Id, func(_ *storetest.State, stripe *pb.Stripe) {
+		stripe.Groups[0].Damaged, stripe.Groups[0].DamagedRowMask = true, rowMask
+	})
+}
+
+func TestDiskIsConfirmedOnlyIfTheRowMaskCoversItsFault(t *testing.T) {
+	f, stripe := startWithFourRows(t, version.V5)
+	f.damageCell(stripe, 0, 1)
+	f.setDamagedRowMask(stripe, 1<<16|placement.LostFragmentBit)
+	require.NoError(t, os.Remove(f.getFragmentPath(stripe, 1)))
+	require.NotContains(t, f.runConfirmation(1), false, "the mask covers one missing fragment")
+
+	// The lock stands for a running repair, which prevents the update of the mask.
+	release, err := f.server.disks.Locks.AcquireLock(t.Context(), stripe.Id, &disk.StripeLock{Cancel: func(error) {}})
+	require.NoError(t, err)
+	defer release()
+	require.NoError(t, os.Remove(f.getFragmentPath(stripe, 2)))
+	require.Equal(t, []bool{true, false, false, true, true}, f.runConfirmation(2))
+
+	f.setDamagedRowMask(stripe, 0)
+	require.NotContains(t, f.runConfirmation(3), false, "the log counts on no row")
+}
+
+func TestAbsentRecentGroupWithARowMaskWithdrawsConfirmations(t *testing.T) {
+	f := newMaintenanceFixture(t)
+	require.NoError(t, f.reconcileDisks())
+	stripe, before := f.commitStripe(5000, false), f.server.disks.GetReports()
+	for fragmentIndex := range stripe.Groups[0].Fragments {
+		require.NoError(t, os.Remove(f.getFragmentPath(stripe, fragmentIndex)))
+	}
+	f.setDamagedRowMask(stripe, 0)
+	require.NoError(t, f.server.reconciler.CheckRecentGroups(t.Context()))
+	require.Zero(t, f.countWithdrawnDisks(before))
+
+	f.setDamagedRowMask(stripe, 1<<16)
+	require.NoError(t, f.server.reconciler.CheckRecentGroups(t.Context()))
+	require.Equal(t, len(before), f.countWithdrawnDisks(before))
+}
+
+// This asserts a limit: further damage on confirmed disks is reported only once the stripe's lock is free.
+func TestRowMaskIsUpdatedOnlyAfterARunningRepair(t *testing.T) {
+	f, stripe := startWithFourRows(t, version.V5)
+	f.damageCell(stripe, 0, 1)
+	f.setDamagedRowMask(stripe, 1<<16)
+	release, err := f.server.disks.Locks.AcquireLock(t.Context(), stripe.Id, &disk.StripeLock{Cancel: func(error) {}})
+	require.NoError(t, err)
+	f.damageCell(stripe, 2, 3)
+	_, isReported := f.correctStripe(stripe)
+	release()
+	require.False(t, isReported)
+	require.Contains(t, f.server.corrector.GetPending(), stripe.Id)
+	rowMask, isReported := f.correctStripe(stripe)
+	require.True(t, isReported)
+	require.Equal(t, uint64(1<<16|1<<48), rowMask)
 }

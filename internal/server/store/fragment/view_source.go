@@ -190,15 +190,18 @@ func (s *ViewSource) ReportDamage(ctx context.Context, view *View, rowMask uint6
 	return err
 }
 
-// GetUndamagedLocation returns the store's committed group of a stripe, or nil if it has none that is not
-// marked as damaged. It is linearizable.
-func (s *ViewSource) GetUndamagedLocation(ctx context.Context, stripeID uint64) (*Location, error) {
+// GetCountedLocation returns the store's committed group of a stripe, or nil if it has none of which the log counts
+// any row as readable. It is linearizable.
+func (s *ViewSource) GetCountedLocation(ctx context.Context, stripeID uint64) (*Location, error) {
 	if _, err := s.ListGroups(ctx, math.MaxUint64); err != nil {
 		return nil, err
 	}
 	view, err := s.GetView(ctx, stripeID, 0)
-	if err != nil || view.GetCommitted() == nil || view.Current.GetGroup().GetDamaged() {
+	if err != nil || view.GetCommitted() == nil {
 		return nil, err
+	}
+	if group := view.Current.GetGroup(); group.GetDamaged() && group.GetDamagedRowMask() == 0 {
+		return nil, nil
 	}
 	location, err := view.GetLocation(view.Current)
 	return &location, err

@@ -270,8 +270,9 @@ func (r *reconciliation) reconcileBatch(ctx context.Context, batch []*fragment.I
 		r.correcting.Go(func() error {
 			defer r.hasProgressed.Store(true)
 			defer r.countPreservedFiles(ctx, entry)
-			defer r.recheckStripe(ctx, entry.StripeID, damagedDiskIDs[entry.StripeID])
-			return r.corrector.CorrectStripe(ctx, entry.StripeID, scope)
+			isCorrected, err := r.corrector.TryCorrection(ctx, entry.StripeID, scope)
+			r.recheckStripe(ctx, entry.StripeID, damagedDiskIDs[entry.StripeID], isCorrected)
+			return err
 		})
 	}
 }
@@ -342,14 +343,15 @@ func (r *reconciliation) confirmDisks() {
 }
 
 // recheckStripe follows the correction of a stripe that had a fault on each of diskIDs. The fault stands
-// unless the fragment is now intact, or the log no longer counts on it.
-func (r *reconciliation) recheckStripe(ctx context.Context, stripeID uint64, diskIDs []uint64) {
+// unless the fragment is now intact, or the log no longer counts on it. The row mask of a damaged group covers
+// the fault only if isCorrected is true, because a correction that has failed or was preempted has not updated the mask.
+func (r *reconciliation) recheckStripe(ctx context.Context, stripeID uint64, diskIDs []uint64, isCorrected bool) {
 	diskIDs = slices.DeleteFunc(diskIDs, func(diskID uint64) bool { return r.requests[diskID] == 0 })
 	if len(diskIDs) == 0 {
 		return
 	}
-	location, err := r.views.GetUndamagedLocation(ctx, stripeID)
-	if err == nil && location == nil {
+	location, err := r.views.GetCountedLocation(ctx, stripeID)
+	if err == nil && (location == nil || isCorrected && location.Group.GetDamaged()) {
 		return
 	}
 	for _, diskID := range diskIDs {

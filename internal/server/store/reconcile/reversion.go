@@ -40,7 +40,7 @@ func (r *Reconciler) CheckRecentGroups(ctx context.Context) error {
 
 // isGroupAbsent reports whether the log counts on a group of stripeID on working disks, none of which has its fragment.
 func (r *Reconciler) isGroupAbsent(ctx context.Context, stripeID uint64) (isAbsent bool, _ error) {
-	location, err := r.views.GetUndamagedLocation(ctx, stripeID)
+	location, err := r.views.GetCountedLocation(ctx, stripeID)
 	if location == nil || err != nil {
 		return false, err
 	}
