@@ -55,6 +55,7 @@ func buildDiskRemoval(w *world) *operation {
 	disk := w.chooseDisk(site)
 	w.releasePreservedFragments()
 	w.runOperation(w.newDiskAddition(site), "")
+	w.erasedDiskIDs = append(w.erasedDiskIDs, disk.ID)
 	arguments := []string{"disk", "remove", disk.ID, "--config", w.getConfigPath(site, "store")}
 	return w.newProcedure(site, arguments, func(sim.CommandResult) {
 		w.requireRemovedDisk(site, disk.ID)
@@ -68,6 +69,7 @@ func buildDiskReplacement(w *world) *operation {
 	w.recordEvent("  %s is replaced with an empty disk", disk.Path)
 	require.NoError(w.t, os.Rename(disk.Path, w.allocatePath("failed")))
 	require.NoError(w.t, os.MkdirAll(disk.Path, 0o700))
+	w.erasedDiskIDs = append(w.erasedDiskIDs, disk.ID)
 	arguments := []string{"disk", "replace", disk.ID, disk.Path, "--config", w.getConfigPath(site, "store")}
 	return w.newProcedure(site, arguments, func(sim.CommandResult) {
 		w.requireRemovedDisk(site, disk.ID)

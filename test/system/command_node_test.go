@@ -50,6 +50,7 @@ func buildStoreLoss(w *world) *operation {
 		w.requireThat(len(lostDisks) == 3, "%s has the lost disks %v, expected 3", name, lostDisks)
 		w.repeatUntilSuccess(admin, "site", "revoke-node", "store", name)
 		for _, disk := range lostDisks {
+			w.erasedDiskIDs = append(w.erasedDiskIDs, disk.ID)
 			w.repeatUntilSuccess(admin, "disk", "remove", disk.ID, "--erased")
 			w.requireRemovedDisk(site, disk.ID)
 		}

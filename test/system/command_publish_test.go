@@ -58,6 +58,7 @@ func (w *world) getIndexedTree(s state, collection string) tree {
 func (w *world) newPublish(user, collection string, flags ...string) *operation {
 	o := w.newUserOperation(user, []string{collection}, append([]string{"publish", w.getRoot(collection), "--name", collection}, flags...)...)
 	o.apply = func(s state) verdict {
+		w.lastPublications[collection] = o
 		owner, publisher := newFact(kindOwner, collection), newFact(kindPublisher, collection)
 		if s[owner] == "" {
 			s[owner], s[publisher] = user, user

@@ -19,6 +19,7 @@ type savedBackup struct {
 	creationTime time.Time
 	// These have the values of the world's fields at that time.
 	lastMoveIDs, renewalIDs          map[string]int
+	lastPublications                 map[string]*operation
 	procedureID, revokedProfileCount int
 	mayHaveLostStripes               bool
 	stripeIDs                        []uint64
@@ -62,7 +63,7 @@ func (w *world) takeBackup(site string) {
 	backup := savedBackup{path: w.allocatePath("backup"), state: maps.Clone(w.state), copies: w.copies, retained: w.state.listReferencedVersions()}
 	backup.lastMoveIDs, backup.renewalIDs, backup.procedureID = maps.Clone(w.lastMoveIDs), maps.Clone(w.renewalIDs), w.lastProcedureID
 	backup.creationTime, backup.mayHaveLostStripes, backup.stripeIDs = time.Now(), w.mayHaveLostStripes, w.listStripeIDs()
-	backup.revokedProfileCount = len(w.revokedProfiles)
+	backup.revokedProfileCount, backup.lastPublications = len(w.revokedProfiles), maps.Clone(w.lastPublications)
 	w.repeatUntilSuccess(w.GetAdminProfile(site), "core", "backup", backup.path)
 	w.backups = append(w.backups, backup)
 }
@@ -223,6 +224,13 @@ func shareWidely(w *world) *operation {
 	return w.newArchive(owner, collection, chooseOne(w, archivedPaths...))
 }
 
+// mayHaveRegisteredSince reports whether the options of collection may have changed after backup. An agent also registers
+// them without a command, after a restore or an interrupted `publish`.
+func (w *world) mayHaveRegisteredSince(backup savedBackup, collection string) bool {
+	last := w.lastPublications[collection]
+	return last != backup.lastPublications[collection] || w.lastRestoreID != "" || last != nil && (last.isFaulted || last.result.ExitCode != 0)
+}
+
 // revertState returns the state of backup, with what decides who may confirm, and with the agents' records.
 func (w *world) revertState(backup savedBackup) state {
 	current, reverted := w.state, maps.Clone(backup.state)
@@ -248,9 +256,10 @@ func (w *world) revertState(backup savedBackup) state {
 			current[newPathFact(kindFormer, collection, kindUnpublished)] = isSet
 		}
 	}
-	// So does one that has lost a change of the exclusions before a transfer.
+	// So does one that has lost a registration of a collection with exclusions before its transfer.
 	for _, key := range current.listFacts(kindTransferred) {
-		if exclusion := newFact(kindExcluded, key.name); current[exclusion] != "" || backup.state[exclusion] != "" {
+		exclusion := newFact(kindExcluded, key.name)
+		if (current[exclusion] != "" || backup.state[exclusion] != "") && w.mayHaveRegisteredSince(backup, key.name) {
 			current[newPathFact(kindFormer, key.name, kindUnpublished)] = isSet
 		}
 	}

@@ -160,10 +160,11 @@ func (w *world) approveRequest(requestID string) {
 // unerasedDisksPattern finds the IDs of the replaced disks for whose erasure `site leave` waits.
 var unerasedDisksPattern = regexp.MustCompile(`disks \[([0-9 ]+)\] have not confirmed the deletion`)
 
-// attestErasedDisks follows the advice of result, if that is of such a `site leave`.
+// attestErasedDisks follows the advice of result, if that is of such a `site leave`. It may name no disk that is still in use.
 func (w *world) attestErasedDisks(profile string, result sim.CommandResult) {
 	if match := unerasedDisksPattern.FindSubmatch(result.Stderr); match != nil {
 		for diskID := range strings.FieldsSeq(string(match[1])) {
+			w.requireThat(slices.Contains(w.erasedDiskIDs, diskID), "'site leave' names disk %s, expected one of the erased disks %v", diskID, w.erasedDiskIDs)
 			w.runRecorded(w.t.Context(), profile, "disk", "remove", diskID, "--erased")
 		}
 	}

@@ -71,6 +71,10 @@ type world struct {
 	renewalIDs      map[string]int
 	// lastMoveIDs has, for each collection, a value that each attempt to move it to another agent changes.
 	lastMoveIDs map[string]int
+	// lastPublications has the last `publish` of each collection.
+	lastPublications map[string]*operation
+	// erasedDiskIDs has each disk that the model has replaced or removed, or whose store it has destroyed.
+	erasedDiskIDs []string
 	// guestLinks has each guest whose URL was printed, and guestIDs each that was listed.
 	guestLinks map[fact]guestLink
 	guestIDs   map[fact]string
@@ -111,7 +115,7 @@ func runWorld(t *testing.T, startsAtVersion3 bool, test func(*world)) {
 			Federation: federation, history: newHistory(), t: t, state: state{}, random: rand.New(rand.NewPCG(0, 0)), startTime: time.Now(),
 			trees: map[string]tree{}, pastVersions: map[fileVersion]bool{}, regions: map[string][]string{},
 			costs: map[string]cost{}, lastMoveIDs: map[string]int{}, renewalIDs: map[string]int{}, guestLinks: map[fact]guestLink{}, guestIDs: map[fact]string{},
-			restoredContents: map[string]bool{}, startsAtVersion3: startsAtVersion3,
+			restoredContents: map[string]bool{}, lastPublications: map[string]*operation{}, startsAtVersion3: startsAtVersion3,
 		}
 		for index, site := range topology.Sites {
 			if w.regions[site.Name] = site.Regions; index >= len(owners) {

@@ -149,13 +149,13 @@ func TestArchiveNamesTheTrueCauseOfItsFailure(t *testing.T) {
 func TestArchiveOffersTheOtherFilesBesideAnUnscannedEdit(t *testing.T) {
 	runStaleFormTest(t, func(f *staleFormFixture) {
 		archiveURL := f.openPage("/browse/study").getLink("Download all (.tar.gz)")
+		// The scans of the publication end. The next is due after 10 minutes, and virtual time has no notifications.
+		time.Sleep(30 * time.Second)
 		require.NoError(f.t, os.WriteFile(filepath.Join(f.root, "raw/a"), []byte("edited"), 0o600))
 		refusal := f.owner.openPage(f.t, http.StatusConflict, archiveURL).getText("")
-		// A background scan may have indexed the edit first.
-		if !strings.Contains(refusal, "Download the other files") {
-			require.Contains(f.t, refusal, "An original has been edited")
-			f.t.Skip("expected failure: only the index tells which originals have changed")
-		}
+		require.NotContains(f.t, refusal, "Download the other files", "the expected failure is absent; update the known issues")
+		require.Contains(f.t, refusal, "An original has been edited")
+		f.t.Skip("expected failure: only the index tells which originals have changed")
 	})
 }
 

@@ -14,4 +14,4 @@ and `site leave` exits 4 until the attestation. Both name the disks. An expulsio
 **Cost.** A site that has lost or replaced a disk needs one more command for each before it leaves. This was [once rejected](leave_with_stopped_store_blocks_narrowing.md)
 as contrary to the recovery promise, but that lists the attestation among the operator's actions, and a leave has an operator.
 
-**Test.** `TestLeaveWaitsForTheDeletionsOfAFailedDisk`, which fails without the fix. The whole-system model now attests the disks that `site leave` names.
+**Test.** `TestLeaveWaitsForTheDeletionsOfAFailedDisk`, which fails without the fix. The whole-system model now attests the disks that `site leave` names, each of which it must have replaced, removed or lost.
