@@ -121,8 +121,8 @@ Another model read these changes, which it had not written. It ran only the test
 
 | Change | Verdict |
 |---|---|
-| The model runs `disk remove --erased` between the attempts of a `site leave`, which now [waits for that](../bugs/regions/leave_with_failed_disk_blocks_narrowing.md) | **Weaker.** It attests any disk that the error names, without checking that it was replaced or removed. The assertions after the leave are the same. `TestLeaveWaitsForTheDeletionsOfAFailedDisk` requires the refusal and its end |
-| After a restore, the model accepts that a transferred collection is unpublished | **Weaker.** It does so for any exclusion, while the manual permits it only for a lost change of one. `TestNewOwnerListsNoNameThatWasExcludedSinceTheBackup` requires both results exactly |
+| The model runs `disk remove --erased` between the attempts of a `site leave`, which now [waits for that](../bugs/regions/leave_with_failed_disk_blocks_narrowing.md) | It was weaker, since it attested any disk that the error named. **Repaired:** the model must have replaced or removed each, or lost its store. The assertions after the leave are the same. `TestLeaveWaitsForTheDeletionsOfAFailedDisk` requires the refusal and its end |
+| After a restore, the model accepts that a transferred collection is unpublished | It was weaker, since it did so for any exclusion. **Narrowed** to [the product's rule](../bugs/restore/transferred_collection_lists_excluded_names.md), a lost registration: a `publish` must have followed the backup. It still accepts one that changed nothing, and any exclusion after an earlier restore or an interrupted `publish`, when an agent can register by itself. `TestNewOwnerListsNoNameThatWasExcludedSinceTheBackup` requires both results exactly |
 | Nine scan tests [in virtual time](../bugs/scanning/tests_of_open_writers_depend_on_the_scheduler.md) | As strict: the same assertions and intervals. The overlay's writer writes every 10 ms instead of continuously, which is harder to detect. The bound of `TestIdleOpenFilesShareOneQuietPeriod` now counts only waits, which are its subject |
 | Seven expected failures that now assert the right result | Stricter. The remaining cases of version times, probes and undone restores have new expected failures |
 | `TestMirrorOfAProjectKeepsAShreddedFileUntilItsRemovalOrRelease` | Stricter: one `NotContains` had a prefix that no key has |
@@ -130,8 +130,11 @@ Another model read these changes, which it had not written. It ran only the test
 | `GetClockHistory` among the unordered methods, and `log-v5.digests` | It only reads. Only digests and counts of keys have changed, and no count of rejections |
 | Eight scripts deleted from `test/knownissues` | Go tests have their cases, except for **a rotation during a scan** (`--scans`), which none forces. Two simultaneous restores are interleaved on `Tree`, not as commands. An undone `guest forbid` is checked by a refused `guest create`, not by an earlier guest's read |
 | The new `TestDiskErasedAtAnyOperationFailsOnlyTheDatabase` | **It depends on the scheduler.** A goroutine of Pebble that stalls between its count and the rename erases the disk during the last write. A delay of 10 ms there failed 5 runs of 5. With a mutex around the injector and the assignment of `isErased`, delays of 7 to 14 ms passed 9 of 9 |
-| The new `TestArchiveOffersTheOtherFilesBesideAnUnscannedEdit` | An expected failure that passes with either result, so it would not announce a fix |
+| The new `TestArchiveOffersTheOtherFilesBesideAnUnscannedEdit` | It passed with either result. **Repaired:** it edits between two scans, and asserts the failure. 10 runs of 10 showed it |
 | The later commits, up to 728cd741 | They only add tests and cases |
+
+A third model made the repairs, which nobody else has read. The model's default plans passed once with them, but reach neither changed condition. Two temporary plans did, and passed once:
+a leave after three replaced disks, and a restore after two transfers, of which only the one with a lost exclusion was permitted to be unpublished, and was.
 
 ## The most deleted lines since 572c61b2
 
@@ -188,9 +191,9 @@ With deleted scripts, the first 20 are `log-v5.digests`, `scan/writers_test.go` 
 | Change | Verdict |
 |---|---|
 | A refused write may exit 4 if it needs only nodes that are down | **Weaker** than exit code 6. The write is still refused, but after its timeout. It is the cost of [jobs that outlast an outage](../bugs/jobs/detached_job_fails_permanently_during_site_outage.md) |
-| `site leave` waits for its own stores' deletions | **A new limit**, which makes the promise of erasable disks true. The statement that only narrowings wait for `disk remove --erased` now omits the leave |
-| Every replica has the text of symbolic links | **A new limit** in the text. The product had it already |
-| The end of access wins over repeated changes | **A new limit** on this page. docs/design/consensus.md had it already |
+| `site leave` waits for its own stores' deletions | It was a new limit, and is now a known issue. So is the leave's wait for `disk remove --erased`, for which the page promises that only narrowings wait |
+| Every replica has the text of symbolic links | It was a new limit in the text, and is now a known issue. The product had it already |
+| The end of access wins over repeated changes | It was a new limit on this page, and is now a known issue. docs/design/consensus.md had it already |
 | A restore's fragments are outside the pledges | The same: two other rows said so |
 | Regeneration uses only unchanged blocks | The same for the stored bytes. The former text excluded the whole group |
 | Archived files, rewritten stripes, only narrowings wait, no exceptions for refused releases | Stronger |

@@ -82,6 +82,7 @@ type versionTimeFixture struct {
 	t                     *testing.T
 	state                 kv.Writer
 	sequence, incarnation uint64
+	archivedChangeIndexes []uint32
 }
 
 func newVersionTimeFixture(t *testing.T) *versionTimeFixture {
@@ -97,12 +98,17 @@ func (f *versionTimeFixture) applyBatch(batch *pb.ChangeBatch) {
 	f.sequence++
 	require.NoError(f.t, applyChanges(f.state, kv.LogEntry{Index: f.sequence, Version: version.V5}, &pb.IndexChanges{
 		PublisherId: testPublisherID, Epoch: 1, Sequence: f.sequence, CollectionId: 1, Incarnation: f.incarnation, PackedChanges: packed,
+		ArchivedChangeIndexes: f.archivedChangeIndexes,
 	}))
 }
 
 // publishFile returns the delay of file's version time.
 func (f *versionTimeFixture) publishFile(file *pb.FileVersion) int64 {
 	f.applyBatch(&pb.ChangeBatch{Files: []*pb.FileVersion{file}})
+	return f.findDelay(file)
+}
+
+func (f *versionTimeFixture) findDelay(file *pb.FileVersion) int64 {
 	cursor, err := NewVersionTimeCursor(f.state, 1)
 	require.NoError(f.t, err)
 	delaySeconds, err := cursor.FindDelay(file.Path, file)
@@ -167,4 +173,15 @@ func TestReplacementAfterManyDeletionsHasALaterSecond(t *testing.T) {
 
 	require.Zero(t, f.publishFile(newFile("000001", "new")), "the expected failure is absent; update the known issues")
 	t.Skip("expected failure: a shard keeps only the latest deletions of a collection")
+}
+
+func TestArchivedFileThatIsListedAgainHasALaterSecond(t *testing.T) {
+	f, archived := newVersionTimeFixture(t), newFile("a", "old")
+	require.Zero(t, f.publishFile(archived))
+	require.EqualValues(t, 1, f.publishFile(newFile("a", "new")))
+	f.archivedChangeIndexes = []uint32{0}
+	f.applyBatch(&pb.ChangeBatch{DeletedPaths: [][]byte{archived.Path}})
+
+	require.Zero(t, f.findDelay(archived), "the expected failure is absent; update the known issues")
+	t.Skip("expected failure: the deletion of the replacement adds no record for the archived hash, whose delay should be 2 s")
 }

@@ -14,6 +14,9 @@ excludes the region. The record grows until the next whole scan, by about 30 byt
 
 **Still open.** A rename into an unwatched directory has no target. A rename out of a new parent is not followed if its restricted directories have different regions.
 A scan does not find a directory beneath an unreadable or excluded one, so that is forgotten after 32 to 64 later rotations.
+Beneath [a renamed parent](directory_renamed_beneath_renamed_parent_loses_region.md), the watcher has two limits. An atomic exchange of two parents is followed for only
+one of them, and a parent without an event or a scan during 1,024 later renames keeps its former path. A directory that is then renamed out of a restricted path before any scan has no region.
+`TestRenameLogFollowsBothDirectoriesOfAnExchange` and `TestIdleDirectoryIsFollowedAfterManyRenames` are expected failures that show the wrong paths, not the saves.
 
 **Tests.** `TestDirectoriesRotatedBetweenPartialScansKeepTheirRegion` and the four cases of `test/regions/rotations_test.go`, which all failed without the fix, and
 `TestCreationTrackerPairsInterleavedRenames` and `TestRenameSourceIsInferredOnlyWithoutContradiction`. The tester's script holds in its four modes.

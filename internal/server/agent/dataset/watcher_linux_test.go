@@ -93,3 +93,33 @@ func TestRenameLogRetainsTheLastRenames(t *testing.T) {
 		require.Equal(t, expected, directory.renamedPath)
 	}
 }
+
+func TestRenameLogFollowsBothDirectoriesOfAnExchange(t *testing.T) {
+	var log renameLog
+	// inotify reports RENAME_EXCHANGE as two renames.
+	log.addSource(1, "a")
+	log.setTarget(1, "b")
+	log.addSource(2, "b")
+	log.setTarget(2, "a")
+	first, second := &watchedDirectory{path: "a", renamedPath: "a"}, &watchedDirectory{path: "b", renamedPath: "b"}
+	log.applyRenames(first)
+	log.applyRenames(second)
+	require.Equal(t, "a", second.renamedPath)
+
+	require.Equal(t, "a", first.renamedPath, "the expected failure is absent; update the known issues")
+	t.Skip("expected failure: both renames apply to the first directory, whose path should be b")
+}
+
+func TestIdleDirectoryIsFollowedAfterManyRenames(t *testing.T) {
+	var log renameLog
+	log.addSource(0, "a")
+	log.setTarget(0, "b")
+	for id := range uint32(maxRenameCount) {
+		log.addSource(id+1, "other")
+	}
+	directory := &watchedDirectory{path: "a", renamedPath: "a"}
+	log.applyRenames(directory)
+
+	require.Equal(t, "a", directory.renamedPath, "the expected failure is absent; update the known issues")
+	t.Skip("expected failure: the log has only the last maxRenameCount renames, so the path is not b")
+}
