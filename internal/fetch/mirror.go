@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/base/bufferpool"
+	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
@@ -137,6 +138,12 @@ func (d *directoryFetch) removeUnlisted(ctx context.Context) error {
 	defer func() { d.counters.DeletedCount.Store(mirror.GetDeletedCount()) }()
 	if d.hasFailedTransfer.Load() {
 		return nil
+	}
+	// The project, its tag or the reader's access may have ended during the transfers.
+	if d.pin.IsProject() && !d.tree.IsExclusive() {
+		if _, err := d.pin.lookUpName(ctx, d.getIdleTimeout()); errcode.IsRefusal(err) {
+			return err
+		}
 	}
 	mirror.KeepSubtrees(d.unconfirmedPaths)
 	mirror.KeepReplacedVersions(d.replacedFingerprints)

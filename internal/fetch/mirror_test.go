@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -152,4 +153,37 @@ func TestMirrorKeepsAFileThatIsRenamedDuringEachListing(t *testing.T) {
 	require.NoFileExists(t, filepath.Join(directory, "a"))
 	require.NoFileExists(t, filepath.Join(directory, "z"), "the expected failure is absent; update docs/known-issues.md")
 	t.Skip("expected failure: no listing has either path of the file")
+}
+
+// refusingNameFederation lists and serves a project whose name it refuses, as after a revocation during the transfers.
+type refusingNameFederation struct {
+	*fakeFederation
+	code errcode.Code
+}
+
+func (f refusingNameFederation) GetName(context.Context, string) (*pb.NameInfo, error) {
+	return nil, errcode.New(f.code, "the name is refused")
+}
+
+func TestMirrorDeletesNothingIfItsProjectEndsDuringTheTransfers(t *testing.T) {
+	t.Parallel()
+	f, directory := newFakeFederation(), t.TempDir()
+	f.version = &pb.ListingVersion{ProjectId: 1, ItemVersion: 1}
+	f.addFile(1, "first", 1)
+	_, err := runMirror(t, f, directory)
+	require.NoError(t, err)
+
+	f.entries, f.version.ItemVersion = []*pb.Entry{f.addFile(1, "second", 1)}, 2
+	for _, code := range []errcode.Code{errcode.Denied, errcode.NotFound} {
+		err = NewEngine(refusingNameFederation{f, code}, testTimeout).FetchDirectory(t.Context(), DirectoryRequest{
+			Query: &pb.ResolveFetchRequest{Name: "data"}, OutputDirectory: directory, Mirror: true, Counters: &Counters{},
+			ReportFailure: func([]byte, error) {},
+		})
+		require.Equal(t, code, errcode.Get(err))
+		require.FileExists(t, filepath.Join(directory, "second"))
+		require.FileExists(t, filepath.Join(directory, "first"))
+	}
+	_, err = runMirror(t, f, directory)
+	require.NoError(t, err)
+	require.NoFileExists(t, filepath.Join(directory, "first"))
 }

@@ -404,3 +404,19 @@ allowances and 1,762 denials, with 3,162 successful and 4,391 refused probes; 11
 
 The campaign still has no `core restore` and no suspension, and does not force a fetch to use both sources. Only their own tests, and for restores the
 whole-system model, check those. `protect --every off` exits 3 if an interrupted run of it has already ended the schedule.
+
+## The recorded runs on `1ba36428`
+
+A model that wrote none of the code recorded the requests of clients on seven sites, with its predecessors' recorder and checker, which are not in this
+repository. Seven runs covered the default faults, leaves and clones, an upgrade from 359f116d under load, overload with full disks, and a restore.
+They had 33,638 operations, 109 faults, and 70,157 assertions on parts of 151 promises. No data was lost, no content was wrong, and no node panicked.
+
+| Failed assertions | Assessment |
+|--:|---|
+| 1 | [A mirror deleted files after its tag had gone](../bugs/listings/mirror_deletes_after_its_tag_is_gone.md); fixed since |
+| 2 | [An undo did not archive again](../bugs/archive/undo_after_second_release_does_not_archive.md); open |
+| 4 | The checker: an empty directory had become a file, which the promise excepts |
+| 3 | Right refusals: full disks, and a guest's consent that the workload had failed to give |
+
+Two checkers, of moves and of bulk states, had nothing to assert. Wrong clocks and rebalancing were not covered, and in the earlier runs on `e363bb5f`
+the overload made no request time out. Two fixes followed these runs: that of the mirror, and [one of regions](../bugs/regions/directory_renamed_out_of_twice_renamed_parent_loses_region.md).

@@ -86,7 +86,7 @@ func (t *creationTracker) observeEvent(event dataset.Event) {
 		t.pendingRenames = slices.Delete(t.pendingRenames, index, index+1)
 	case event.RenameID != 0:
 		// Its arrival may have preceded the watch of its parent.
-		removedBySuffix[""] = t.addVisit(cmp.Or(removedBySuffix[""], &createdDirectory{}), event.Path)
+		removedBySuffix[""] = t.addVisit(t.addVisitsOfAncestors(cmp.Or(removedBySuffix[""], &createdDirectory{}), event.Path), event.Path)
 		if len(t.pendingRenames) == maxPendingRenameCount {
 			t.pendingRenames = slices.Delete(t.pendingRenames, 0, 1)
 		}
@@ -102,6 +102,19 @@ func (t *creationTracker) addVisit(directory *createdDirectory, path string) *cr
 	visited := *directory
 	visited.visitedPaths = append(slices.Clone(directory.visitedPaths), path)
 	return &visited
+}
+
+// addVisitsOfAncestors adds the paths that directory, which is at path, had while its followed ancestors were at tracked
+// paths. It requires t.mutex.
+func (t *creationTracker) addVisitsOfAncestors(directory *createdDirectory, path string) *createdDirectory {
+	for ancestorPath := range names.WalkAncestors([]byte(path)) {
+		if ancestor := t.directoryByPath[string(ancestorPath)]; ancestor != nil {
+			for _, visitedPath := range ancestor.visitedPaths {
+				directory = t.addVisit(directory, visitedPath+path[len(ancestorPath):])
+			}
+		}
+	}
+	return directory
 }
 
 // setDirectory ignores a directory that cannot have had a tracked path. It requires t.mutex.

@@ -93,3 +93,15 @@ func TestLaterPathOfAFollowedDirectoryIsNotRecordedBeforeItsFirst(t *testing.T) 
 	tracker.omitLaterVisits(observed)
 	require.Equal(t, observedInodes{"n": nil}, observed)
 }
+
+func TestDirectoryRenamedOutOfAFollowedParentHasVisitedItsPaths(t *testing.T) {
+	tracker := (&Service{}).getCreationTracker(collectionName)
+	tracker.setTrackedPaths([]string{"run", "run/n"})
+	for index, paths := range [][2]string{{"staging", "run"}, {"run", "old"}, {"old/n", "day1"}, {"old/public", "open"}} {
+		tracker.observeEvent(dataset.Event{Path: paths[0], RenameID: uint32(index + 1)})
+		tracker.observeEvent(dataset.Event{Path: paths[1], RenameID: uint32(index + 1), IsRenameTarget: true})
+	}
+	require.Equal(t, map[string]*createdDirectory{
+		"old": {visitedPaths: []string{"run"}}, "day1": {visitedPaths: []string{"run/n"}},
+	}, tracker.listDirectories())
+}
