@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fedstore/fedstore/internal/base/bufferpool"
-	"github.com/fedstore/fedstore/internal/base/errcode"
 	"github.com/fedstore/fedstore/internal/base/pb"
 	"github.com/fedstore/fedstore/internal/base/timing"
 	"github.com/fedstore/fedstore/internal/base/watchdog"
@@ -141,7 +140,7 @@ func (d *directoryFetch) removeUnlisted(ctx context.Context) error {
 	}
 	// The project, its tag or the reader's access may have ended during the transfers.
 	if d.pin.IsProject() && !d.tree.IsExclusive() {
-		if _, err := d.pin.lookUpName(ctx, d.getIdleTimeout()); errcode.IsRefusal(err) {
+		if _, err := d.pin.lookUpName(ctx, d.getIdleTimeout()); err != nil {
 			return err
 		}
 	}

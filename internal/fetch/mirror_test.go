@@ -174,7 +174,7 @@ func TestMirrorDeletesNothingIfItsProjectEndsDuringTheTransfers(t *testing.T) {
 	require.NoError(t, err)
 
 	f.entries, f.version.ItemVersion = []*pb.Entry{f.addFile(1, "second", 1)}, 2
-	for _, code := range []errcode.Code{errcode.Denied, errcode.NotFound} {
+	for _, code := range []errcode.Code{errcode.Denied, errcode.NotFound, errcode.Unavailable} {
 		err = NewEngine(refusingNameFederation{f, code}, testTimeout).FetchDirectory(t.Context(), DirectoryRequest{
 			Query: &pb.ResolveFetchRequest{Name: "data"}, OutputDirectory: directory, Mirror: true, Counters: &Counters{},
 			ReportFailure: func([]byte, error) {},

@@ -420,3 +420,4 @@ They had 33,638 operations, 109 faults, and 70,157 assertions on parts of 151 pr
 
 Two checkers, of moves and of bulk states, had nothing to assert. Wrong clocks and rebalancing were not covered, and in the earlier runs on `e363bb5f`
 the overload made no request time out. Two fixes followed these runs: that of the mirror, and [one of regions](../bugs/regions/directory_renamed_out_of_twice_renamed_parent_loses_region.md).
+One more default run on `11cbe3dc`, which has both, had 3,207 operations, 18 faults and no violation.
